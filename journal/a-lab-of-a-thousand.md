@@ -40,7 +40,7 @@ It now has a process for every eight nodes a site, where it had one for 64. Two 
 
 ## What is left
 **The target is missed.** With the new keys, 1,000 nodes on 32 quiet cores imported 12,000 volumes in 16.6 s, with 110 needless arbitrations. 500 nodes had 30.
-We stopped both runs there. A further one of 1,000 nodes (`76d7e265`) had 459 in 10 s of 3,000 requests a second, and never got back in sync after a node's loss. [docs/scale.md](../docs/scale.md) has the figures.
+We stopped both runs there. A further one of 1,000 nodes (`76d7e265`) had 459 in 10 s of 3,000 requests a second, and never got back in sync after a node's loss. [docs/dev/scale.md](../docs/dev/scale.md) has the figures.
 
 - All 30, and 73 of the 110, were disputes between the sites. Those runs had a process of the link for every 64 nodes a site.
 - A loaded node takes 3.5% of a core on a busy machine. Its profile is flat, and halving the load saved little, so it presumably pays for waking up with cold caches.

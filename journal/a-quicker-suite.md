@@ -49,3 +49,22 @@ An open bug must now show within four stagings, and a fixed one must be staged a
 - `rolling_restart_fails_a_long_write` rarely wins its race. It is deleted, since a unit test has the same row.
 - `node_outgrows_its_memory` took 924 MiB of 976, and has once taken 991. It is now a guard at a quarter above the allowance.
 - `slow_disk_fails_hosts` could not be a guard while the sound copies lay on the machine's own disk, which may be slow too. They are now in memory.
+
+## A search for tests that fail now and then
+After [one failure in CI](bugs/new-a-new-node-keeps-a-cut-path.md), the 98 end-to-end tests that are new since 0.4.1 ran three times, and the other 518 that need a lab ran once, without the audit and the pass on etcd. The load was 80 to 120 on 32 cores.
+The property tests of NVMe ran with 30,000 cases, and those of the journal and of crashes with 6,000. One run failed.
+
+`a_deleted_snapshot_is_hidden_and_its_data_goes_with_its_last_clone` waited in vain for its clones to share their blocks. It then passed about 50 times, and a script of its steps 120 times, half of them with a process paused.
+The first guesses were a checkpoint that rests too long, a resync that sends blocks twice, and a read that holds an old root. None showed.
+
+The manager erases such a snapshot when a disk is nearly full, and a lab's nodes measure the machine's disk. On one of 252 GB that is below about 11.5 GB free. The machine had 14 GB a quarter of an hour later, and its free space at the time is not known.
+With a shortage staged, the rebuilt copy took 64 MiB in place of 32, which the test would wait on for ever. So that is the likely cause, and the test's nodes now have small disks of their own.
+**Other labs still see the machine's disk, so run the suite with more than a twentieth of it free.**
+
+Two more faults were found without a failing test.
+- `scripts/test` ended before its first test on a machine without Perl's `IO::Socket::SSL`, because the colons in that name spoilt the package's.
+- The console may replace an element between the request that finds it and the one that clicks it. The harness now finds it again.
+
+The next whole run failed in `in_memory_an_errand_makes_a_record_durable_and_a_read_is_answered_when_the_call_returns`, which the search had left out. With 16 copies at once it failed 160 times in 1,000.
+It seemed to try 10,000 records, but left a checkpoint undone, so its small ring soon filled, and the journal's thread rightly took the rest. It now makes the checkpoints and waits for an errand, and failed in none of 2,500 runs.
+So **run a new test that has threads in many copies at once**, and not only many times. Sixteen other sets of such tests passed 7 to 13 runs each that way.

@@ -12,7 +12,7 @@ idle node, which promised a third of a core at 1,000. We wanted to know what wou
   peers, for a tenth of the cost. The same import took 3.4 s. The nodes share a core, so their latencies say little.
 - **1,000 machines.** They could not be had, at two tries some hours apart, and nor could 256 at one.
 
-The figures are in [docs/scale.md](../docs/scale.md).
+The figures are in [docs/dev/scale.md](../docs/dev/scale.md).
 
 ## What was changed
 | | Before, with 1,023 nodes | After, with 1,034 |

@@ -1,6 +1,6 @@
 # The runs of the audit and of the promise check
 
-Every run is recorded here, failures included. [docs/audit.md](../docs/audit.md) says what the checks are. **By hand** means tried in a lab, with nothing in the tree to repeat it, and **apart** means on separate machines.
+Every run is recorded here, failures included. [docs/dev/audit.md](../docs/dev/audit.md) says what the checks are. **By hand** means tried in a lab, with nothing in the tree to repeat it, and **apart** means on separate machines.
 
 ## The promise check
 A second check, in [`checks/`](../checks/check/README.md), judges records against [a fixed list of 67 promises](../checks/promise-list.md). It decides 52, and [the parts of the other 15](../checks/check/later-scenarios.md) that one machine can show.
@@ -352,6 +352,64 @@ In that last script nothing is written between the two losses, so the images are
 A witness's count of writes at risk is only a lower bound, and reads zero both when there were none and when it has not been told. A stale copy or a standby may have recorded the writes instead.
 The recorded position does not help, since it also counts entries that are no writes. A proof needs every recorder to state, after the survivor's loss, that it saved no write. That takes a new report and a check in the simulator, and was not built.
 
+## Before the release of 0.5
+These ran on debug builds, on a machine whose load was between 60 and 180. They found no loss and no wrong answer, and one needless error.
+
+| Check | Build | Extent | Result |
+|---|---|---|---|
+| The promise check, seed 11001 | `5b9d10c8` | 134 scenarios, 4,291,795 requests | One showed H22, and one failed. |
+| The same, seed 11002 | `ce721acc` | 35 other scenarios, 621,458 requests | One showed L22. |
+| The audit's `paths_break_under_shared_writes`, seeds 11 to 13 | `ce721acc` | 35,111 requests | **All three broke P13.** Hosts at the surviving site got [errors in a failover](repeats-of-registered-hosts.md). The product was changed, and not the check. |
+| The simulator, in 20 scenarios and 12 modes, from 9,100,000,000 and 9,150,000,000 | `5b9d10c8` and `ce721acc`, with the checkers below | About 37,000 seeds | Five failed, each by a checker's error. |
+| The 29 scripts for the bugs of 0.4.1 | `5b9d10c8` | | None found its bug. |
+| The 82 scripts for those of 0.4.0 | `5b9d10c8` | | 75 found nothing, one meets a new rule, and six were not staged. |
+
+The scenario that failed was `largest_requests_and_volumes`, in which four reads took up to 12.7 s. A second run with that seed passed, on `ce721acc`. The recorder has been too slow for such reads on a busy machine before, but this time the cause was not shown.
+
+The script that meets a new rule is `limit_keeps_a_frozen_guests_successor_out`, as above. Of the six, two wait for snapshots to give way that no longer may, two fill etcd by attachments that no longer fill it, and two need the binary of 0.3.
+Five of the 75 were ported first, for `anonymous_writes`, `trust_gateways` or a moved file. The simulator's `--scenario births --upgrade` fails every seed, because it makes a group be born before the finalising, which the manager refuses. That pair is not counted.
+
+| Seeds | The checker said | Its error |
+|---|---|---|
+| 9100108932, 9100108937 and one from 9150008900 up, of `locks` with restores | A process took a locked volume | A rollback had ended the lock, as it ends every grant. Only a rollback that a node logged after the holder's start now excuses that. |
+| 9100117962 of `lost-takeovers`, with an upgrade and restores | Diverged data was not saved | A configuration goes on naming an old admission. The checker laid a later, unfinished resync's layer over that copy's image. It now does so only if the admission is of the copy's present seal. |
+| 9100116352 of `births`, with limits | A cut was logged that did not happen | The first form of the new check below knew only faults of the network and of processes. A node whose disk hangs closes its connections too. |
+
+### Three checks that had become looser
+| Check | It believed | It now asks | What it catches |
+|---|---|---|---|
+| The audit's P13 | A gateway's word that it was cut off | That a staged fault was in force during the write | A doctored history. Any fault counts, not only one that struck that gateway. |
+| `p10_fences` | A node's record of a cut, and a loss of either site | That the host's own site was lost. A logged cut of a site that has never been lost needs a gateway there that was parted from a member, or turned away by one. | `DoubtWinner` at the 7th seed, and `InventCut` at the 332nd |
+| A steady copy's early end | Any, where there are several members | That it is exactly when acknowledgements were due | An end that is halved, in 20 seeds of 60. The old form caught that too, in 18, but only later and by a side effect. |
+
+### The leads of the check of 0.4.1
+**41 checks of block status had failed, all in runs that began on 0.4.0.** Neither their records nor that model were kept, so the cause is inferred. 0.4.0 failed every request for a bitmap since a snapshot that is older than its shard's volumes, which `f3a17ce2` fixed for 0.4.1.
+A new exact model then made 600 random steps on 0.5, in five labs with two shards: writes, trims, zeroings, snapshots, deletions, growth, clones, rollbacks, cuts and kills of a site. It asked for 4,181 maps at both sites, of which 1,924 were dirty bitmaps. None failed, called data zeros or missed a change. That script is not in the tree.
+
+The owner of `nbd.acknowledged`, the scheduled snapshot at a promotion and the lock of a snapshot that was given up have been dealt with, by the documents. They were not staged again.
+Nor were the two that had only gone untried: a promotion of the other site's image or a finalising in a split with `--resume manual` or `--when-stale refuse`, and the erasure of an origin during a split.
+
+## The independent check of 0.5
+Somebody who had written none of the product added D94 to D103 to the list, and ran these on an optimised build of `31cbaf12` with assertions. The machine's load was 50 to 140 on 32 cores, and the labs were in memory.
+The audit's own program was from `34a32654`. No failed run was repeated. **No run lost a write or gave a wrong read.**
+
+| Check | Seed | Runs | Requests | Failed |
+|---|---|---|---|---|
+| The promise check: four soaks, four mixes, the shared journals, silent hosts, long trims, a cut, losses of power and of a survivor, a slow disk, the stampede and mild overload | 6601 | 25 | 1,452,765 | None |
+| Its three `heavy_*` scenarios | 6601 | 3 | 231,029, beside the audit's own | None |
+| More of it: failing disks, rot in a move, fences, snapshots, rollbacks, lanes, balancing, upgrades and the operator's work | 6604 | 37 | 2,183,511 | None |
+| The audit on encrypted nodes, with one scenario over NVMe | 6603 | 16 | 554,337 | None |
+| The audit with `--nvme` | 6602 | 21 | 1,308,473 | **Five broke P13.** |
+
+The five were `soak`, `soak_two_copies`, `soak_with_snapshots`, `full_disk` and `resync_interrupted`. The product is the cause, and not the check or the busy machine.
+In each, one site had dropped out, and the other stopped serving too for a time. Hosts of the first site then got Reservation Conflict, although they had only waited. Four of the runs ended there, since nothing resumed those hosts.
+
+That is the rule which [keeps a member out after a split](a-lapse-is-a-fact.md), and it errs on the safe side. But the manual said that a host with no serving path gets no error, and excepted only a host with no path to the other site.
+A lab showed it in two runs of four with two faults: the witness is killed, the link is cut, and the witness returns. Whether a host stays out seems to depend on whether a rival writes first. `volume resume` ended it.
+The manual now says so, and it is a [known issue](../docs/dev/known-issues.md#shared-volumes-and-anonymous-clients). The scenarios were not changed.
+
+The other 302 scenarios of the promise check were not run. [The pairs](pairs-of-0.5.md#the-last-changes) have the runs with deep NVMe queues.
+
 ## Findings
 
 | | What was found | Now |
@@ -361,7 +419,7 @@ The recorded position does not help, since it also counts entries that are no wr
 | A3 | Promoting a site whose disk was old lost writes from before the split, without a warning. | Fixed in `578713a`: it takes `--accept-older-image`. |
 | A4 | A rolling restart held both sites of a `--resume manual` group, and health was only `WARNING`. | Fixed in `2924fbb` and `c3a2f94`. |
 | A5 | A hundred hosts that did not take their replies made a gateway keep 3 GB for good. | Fixed in `817bdaa`: about 600 MiB, given back when they close. |
-| A6 | Three writes of 32 MiB from each site, on a link of 20 Mb/s, were answered after 24 s. | **Narrowed** in `5603382` and `eb06d6f`: those take 9.0 s. Queues deeper than the gateway reads ahead are [still late](#overload), and many new connections to one volume can get errors where they used to wait. [limits.md](../docs/limits.md) says both. |
+| A6 | Three writes of 32 MiB from each site, on a link of 20 Mb/s, were answered after 24 s. | **Narrowed** in `5603382` and `eb06d6f`: those take 9.0 s. Queues deeper than the gateway reads ahead are [still late](#overload), and many new connections to one volume can get errors where they used to wait. [limits.md](../docs/dev/limits.md) says both. |
 | A7 | A busy group of two shards took 65 s to resync, and copied thirteen times what was left, where four was promised. | [Fixed](shards-in-convoy.md), and four is now promised only for each shard. Apart, it was in sync 3 s after a cut of 8 s, and 6 s after one of 25 s, having copied 136 MiB for 107. With a fault every 3 s it stayed out for 44 s, and copied 438 MiB of a group of 128. |
 | A8 | On separate machines and with no fault staged, two nodes did not hear each other for 1 s. Two groups split, and some hosts got errors. | [Explained and fixed](blips.md). By hand, silences of 0.7 s split nothing, and those of up to 1.3 s gave no error. It did not recur apart, but those minutes may have had no such silence. |
 

@@ -6,7 +6,7 @@
 for each, and a few busy groups, the same code carried 71,000, and beyond that its p99 was seconds. The benchmark had hidden this in three ways. Few
 connections let a gateway read many requests with each system call. The generator batched its own sends. And all groups were about equally busy.
 
-[docs/benchmark.md](../docs/benchmark.md) describes the profiles. Their shares and sizes are our estimates, and were not fitted to a trace.
+[docs/dev/benchmark.md](../docs/dev/benchmark.md) describes the profiles. Their shares and sizes are our estimates, and were not fitted to a trace.
 
 ## Decisions
 The options that were not chosen were reasoned about, and not built.

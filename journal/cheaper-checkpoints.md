@@ -49,3 +49,37 @@ The changes above were not timed by themselves in a lab, where they are smaller 
 
 The state has each volume's policy three times, each with some twenty names, and nearly all of it is as it was at the last checkpoint.
 The next step is to keep layouts and policies encoded between checkpoints, or to leave fields that have their defaults out of the tagged encoding. Either changes the format.
+
+## The state, encoded once
+A lane's state on 12,000 volumes has 260,000 structs and a million fields. Two thirds are its 600 layouts and their wanted fences, which list all of a group's volumes in every lane.
+In a profile of the nodes at 60,000 writes a second, encoding took 6.5% of their time. The lanes spent about 3% more on copying the replicas that they changed meanwhile.
+
+| Option | Verdict |
+|---|---|
+| Write version 20's fields by position | Reasoned only. Each further field would need a new format. |
+| Save the whole state seldom, and the records without their payloads in between | Reasoned only. Tails, staging and kept sectors need payloads, so recovery would get a second kind of replay. |
+| Put layouts in the files of parts, which are written once | Refused. Those are not encrypted, and a layout has its group's key. |
+| Only list each struct's names once | Built first. Without LZ4 the file grew from 1.7 to 3.0 MB, and finding each struct's type by its name was a third of the encoding. |
+| **That, with types found by address, and layouts and wanted fences kept encoded until they change (chosen)** | The reader expands it to what was stored before, so there is one decoder, and fields can still be added. |
+
+With the longer bursts below, the checkpoints of both nodes took 13.2 s of CPU time for 640,000 writes on 12,000 volumes, where they had taken 22.7 s. That is one run each on a busy machine, without link-time optimisation.
+
+The price is a longer file: 2.05 MB at rest in place of 0.96, since nothing compresses it as a whole. With four lanes that is about 2% more bytes for the disk.
+
+**A surprise** was that an overloaded lane's state also holds its uncommitted writes: 2.4 MB at one moment, beside 2.8 MB of everything else. They are now copied less often on their way to the file, but are still written twice.
+
+## Pauses, and the reuse of pages
+A release build with switches ("Try remedies for checkpoints' cost and for the tail on a shared disk") on a quiet machine, with `peak` at 200,000 on 3,000 volumes in memory.
+Each figure is the checkpoints' CPU time in one run of 6 s, in seconds. This build listed names once, and kept nothing encoded.
+Two runs that the hypervisor disturbed are left out: 11.9 with short bursts, and 9.9 with long ones. The commit no longer has the switches for bursts, since the long ones shipped first.
+
+| Before | Names once | And bursts of only 64 KiB | **And bursts of up to 1 MiB (kept)** |
+|---|---|---|---|
+| 10.5, 9.6 | 9.4, 8.0 | 10.1 | 7.0 |
+
+Bursts had stayed short in memory because their own copying counted as a delay for the journal. Now only the time that the thread waits for the disk counts.
+
+Filling gaps of eight blocks or more before a heap has its share of spare space made the files about a tenth smaller after 20 s, in one run on a busy machine.
+On a disk it took 222,000 requests in place of 153,000, and the p99 at 100,000 was 27 ms in place of 17. So it did not ship.
+
+**Not measured:** what all this does to the most that a quiet machine carries on 12,000 volumes, the longer bursts on a disk, and what encryption now costs.

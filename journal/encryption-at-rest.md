@@ -1,7 +1,7 @@
 # Encryption at rest
 
 **The problem.** In a buyer's trial, `grep` found card numbers in both sites' files. A node had to encrypt them, start with nobody present,
-never take a missing key for damage, and lose at most a tenth of what `peak` carries. [The manual](../docs/encryption.md) says what was built.
+never take a missing key for damage, and lose at most a tenth of what `peak` carries. [The manual](../docs/security.md#encryption-at-rest) says what was built.
 
 ## Where the keys live
 | Option | Verdict |
@@ -62,3 +62,16 @@ By that table a lane now spends 0.8 µs more on a batch than a plain one does, a
 ## Tang
 With Debian's `tang` and `clevis` on loopback, a node opened its key in 0.5 s, and a rotation took 5 s. With the server down the node stopped, and its folder was unchanged.
 With the server back and the manager down, it started and its site served reads.
+
+## Which nodes encrypt
+The manager knew that only from the reports since its start, and not at all at version 19. So a backup could be plain, and placement ignored the matter.
+Now the catalog has what each node last said. If it has been lost and a node is silent, a new backup must be told whether to encrypt.
+
+| For version 19 | Verdict |
+|---|---|
+| Say it in a header | A manager of 0.4.1 would ignore it, and nothing could store it. |
+| Refuse plain backups until the upgrade is finalised | It breaks the scripts of everybody who does not encrypt. |
+| **A node that encrypts waits for version 20 (chosen)** | No copy is encrypted while nobody can know. |
+
+An encrypted copy moves only to a node that encrypts, even for a repair, and `status` says if there is none. In a site with such a node, new shards go only to those.
+To prefer them would have refused nothing, but a full or silent node would then have sent new data to a plain disk with no word.

@@ -53,3 +53,13 @@ The same machine ran `peak` on 3,000 volumes in memory, with the old path and wi
 The rate and the CPU time are the same, but **errands had the longer tail at 200,000 in both fair pairs.** Two things could cause that, and neither has been timed by itself.
 A journal's write now takes the lock of the disk's watch, which a checkpoint's thread may hold when it loses its core. And a gateway's lanes share one ring.
 The trial's commit turns those off, by `TRIAL_BARE` and `TRIAL_RINGS`.
+
+## Errands did not lengthen the tail
+A later run on a quiet machine had the same load at 200,000, with switches ("Try remedies for checkpoints' cost and for the tail on a shared disk"). Each figure is the p99 in ms of one run of 4 s.
+
+| Errands, as shipped | With a cheaper state | And no watch of the disk | No errands: the journal's thread | Checkpoints' bursts of 64 KiB | Of up to 1 MiB |
+|---|---|---|---|---|---|
+| 4.4, 4.4 | 3.9, 4.9 | 3.7 | 10.1 | 6.5 | 4.6 |
+
+So errands have the old path's tail of 4.3 to 5.6, the watch's lock makes no difference that shows, and neither do checkpoints' bursts. The old path itself was not run again.
+Four more runs are left out of the table. They came in a row, in a step in which the machine's cores waited 73 s for the hypervisor, and had 90 (1 MiB), 30 (64 KiB), 11.6 (no errands) and 19 (no watch). That is the likely cause of the 7.7 to 24 above too.

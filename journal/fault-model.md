@@ -74,3 +74,10 @@ The first guess was that it had spoilt a dead copy of the block. There was only 
 | The same, and the block is spoilt only once a later checkpoint has begun | `EIO` | 3 blocks, 1.0 KiB |
 
 So the resync had sent the good block from memory, and the read was right. The test now waits as in the last row, which takes a write to another block. It still fails if the sector can be read at all, and says whether that was old.
+
+## A raw NVMe write that is bounced in part
+**The argument.** A write of over 32 KiB lands in part and is bounced with no fault. Its repeat must then succeed (P13), and a new write of the same bytes looks the same on the wire, so one of the two is treated wrongly.
+
+**Refuted,** by reading. The premise is our own choice: one command becomes several entries of the log. A write that is one entry has landed nowhere when it is bounced, so its repeat is simply a new write.
+A command has at most 128 KiB and a message 256 KiB, so it need not be cut. Or hosts could be told to send at most 32 KiB, which would also cut their reads. A trim needs one entry for all its ranges, or a limit of one range.
+[The entry on repeats](repeats-of-registered-hosts.md) says what was done.

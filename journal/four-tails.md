@@ -40,7 +40,7 @@ A chunk is now written to its socket at once. Before, it waited for its whole tu
 The second row was not kept. It gives up the order of a node's groups, and a small target is what protects writes on a full link. It does show that one node's resync under load is held back by its own rules, and not by the link.
 
 **Projection.** The first run cleared 1.5 GB of a backlog of 2.6 in 17 s, under 410 MB/s of writes. At that pace a node that takes 100,000 writes a second needs four times as long as the cut lasted.
-That is 12 hours after a cut of three, if 250,000 writes a second fall on so few nodes. Those writes also take 82% of 10 Gb/s once they are mirrored, for which [the manual's formula](../docs/resync.md#how-long-it-takes) gives 5 to 22 hours. Nothing was run on a disk.
+That is 12 hours after a cut of three, if 250,000 writes a second fall on so few nodes. Those writes also take 82% of 10 Gb/s once they are mirrored, for which [the manual's formula](../docs/dev/resync.md#how-long-it-takes) gives 5 to 22 hours. Nothing was run on a disk.
 
 ## `stampede_600_groups` took five minutes
 Of 313 s, the cut and the heal took 5. The rest was 36,000 handshakes, one at a time, each with a round trip to the other site or the witness. Sixteen at a time, it takes 52 s. Both runs were on a busy machine.

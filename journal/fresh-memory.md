@@ -46,3 +46,7 @@ A gateway gives back [what stalled hosts made it take](gateway-budget.md#hosts-t
 With a ring of only 16 MiB, a node took 40 MiB when idle, 205 after four hosts had written 32 MiB at a time, and 690 after
 they had read so for 40 s, where it levelled off. Nearly all of that was huge pages. That each of its reading threads keeps its own
 was the cause: see [lanes-in-one-process](lanes-in-one-process.md#memory).
+
+## A gateway's large buffers
+A burst of 36 writes of 8 MiB took a gateway to between 206 and 264 MiB, so its test, which allows 256, sometimes failed. Its requests hold far less than that, and the rest was free memory that the allocator kept.
+With its large buffers in the heap that threads share, as a node's are, the same burst took 175 to 185 MiB. Those are four runs each on a busy machine, and eight before the change. Its effect on speed has not been measured.

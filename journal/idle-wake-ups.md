@@ -74,7 +74,7 @@ Both are on the branch `try-fewer-beats`, and were measured on the main lab.
 | A resting lane reads its heartbeats once a round | 0.47% | 25 |
 | Both | 0.52% | 36 |
 
-- *Fewer beats* blur the moment at which a silence began, by 0.3 s instead of 0.1. Counted from the last beat, a blip of 0.7 s could split an idle group, against [the promise](../docs/promises.md#blips).
+- *Fewer beats* blur the moment at which a silence began, by 0.3 s instead of 0.1. Counted from the last beat, a blip of 0.7 s could split an idle group, against [the promise](../docs/dev/availability.md#blips).
   Counted from the beat that was missed, its failover is 0.2 s slower. A lease also has 0.2 s to spare, where it has 0.6.
 - *Reading once a round* was a plain sleep, which also delays requests, so its figure is a bound. A real one must wake for data alone, take lease checks off the heartbeats' channel, and date each beat by the kernel's stamp.
 - *A wrong guess.* Together they should have given 0.25%. Presumably a beat that waits to be read makes its echo late, which ends the rest and doubles the beats.

@@ -5,7 +5,7 @@
 | Row | Bug | What set it off | Ended by |
 |---|---|---|---|
 | 5 | [L8](bugs/L8-same-gateway.md) | Two hosts without certificates use an exclusive volume through one gateway, from one address. No fix is possible while one client may use several connections. | [Grants](grants.md) |
-| 6 | [L10](bugs/L10-fenced-client-returns.md) | A replaced writer that has seen no error connects again, and so looks like a guest that has migrated back. There are [rarer ways](../docs/promises.md#the-limits-of-fencing). | [Grants](grants.md) |
+| 6 | [L10](bugs/L10-fenced-client-returns.md) | A replaced writer that has seen no error connects again, and so looks like a guest that has migrated back. There are [rarer ways](../docs/dev/fencing.md#the-limits-of-fencing). | [Grants](grants.md) |
 | 7 | [L10](bugs/L10-fenced-client-returns.md) | A guest is started on a survivor, which is lost before the manager has heard of that. Its gateway dies too, and loses its folder or had not saved the connection. The guest reconnects after the promotion. | [Grants](grants.md) |
 | 8 | [L10](bugs/L10-fenced-client-returns.md) | A connection to a shared volume that has never written is made during an outage. Its gateway dies before the log has recorded it, and loses its folder or had not saved the connection. Its client reconnects once the volume is exclusive. | [Grants](grants.md) |
 | 9 | [L10](bugs/L10-fenced-client-returns.md) | A proxy closes a connection to a shared volume within 5 s of its last request, as a program that has finished does. Its client reconnects once the volume is exclusive. No fix is possible while a guest may move to where such a program ran. | [Grants](grants.md) |

@@ -14,14 +14,14 @@ A gateway fixes a write's mark, a committed index, before it asks for the data. 
 | When writes are listed | Always, or **for 512 parts after another path was used or refused** | A host that keeps to one path costs two entries. All but four also go after about 16,000 entries of the log, or a thousand idle lists would overfill the message that seals a resync. |
 | A window of 64 parts for each path | **None** | A write overruns the list only because 512 others have landed, so the host always makes progress. |
 | After a bounce, ask for the committed index before each write | **Not built** | A description takes a lease check, which is the round trip that the bounce costs. So round-robin on one block at depth 1 still takes two round trips a write. |
-| A write that has waited in the router | Ask the host, always bounce, or **bounce if its path has been silent for 1 s** | Asking takes up to half a keep-alive. To bounce always would never end under an overload. |
+| A write that has waited in the router | Ask the host, always bounce, or **bounce if its path has been silent for 1 s** | Asking takes up to half a keep-alive. To bounce always would never end under an overload. On a shared volume a silent host is [now asked](repeats-of-registered-hosts.md). |
 
 `log/fence/tests/paths.rs` tries every history of four writes on three paths against the real log, with a list of two. The simulator's family `paths` adds stamps, promotions, rollbacks and writes that cross on the link.
 A host's write is never a cover, and needed no further rule to go beneath one.
 
 The simulator found one bug, in 1 of 2,000 seeds: a member that had yet to apply a host's first path refused its read as detached. A read now waits for that entry.
 
-A retry is a new write. If the first had landed and only its answer was lost, another host's write in between is undone. NBD's clients get an error there, but a host with a serving path must not, so this is in the fault model.
+A retry was a new write at first, so it could undo another host's. It is now [recognised](repeats-of-registered-hosts.md).
 
 ## One grant for each attachment
 | Way to keep a host out after a promotion | Verdict |
@@ -39,6 +39,8 @@ So a standby that was attached while another wrote must be attached again. To le
 ## Splits
 A host's own site counts, and not its gateway's. A roll call after a site's loss goes to the host's newest path at each gateway, which answers once the host sends anything more, so an idle host shows by a keep-alive that it has kept a path.
 For that a host gets its seat on a shared volume when it connects, and not at its first write. A path that has lapsed waits 5 s for such an answer before the host counts as cut off.
+A path that had lapsed in one split, and stood idle, never counted again, so a later loss of the host's own site fenced the host. The audit's first run over NVMe found that. The gateway now opens such a path anew (`HostEffect::Lapsed`).
+Dating the old path by a description would have saved the log entry. But a description may lag the entry that names a loss, and an entry that opens a path cannot.
 Under `--resume manual` the node refuses new paths of a held site's hosts.
 
 ## Reservations

@@ -14,5 +14,18 @@ Placement weighed what volumes might hold, and nothing moved for what they did h
   Members that have lost blocks forbid it, since the rule that gives such a copy back to its old node would undo it.
 - **Spreading reuses the move of a single lane,** which the simulator already draws. A group's lanes are separate logs, so no volume changes its shard. It leaves a node without the group in the site, because a repair never puts a copy on a node that has one.
 
+## On real labs
+Each is one run, in memory, with disks whose sizes the lab's files of faults set.
+
+| Lab | Result |
+|---|---|
+| One copy of 168 MiB, on three equal disks of 256 MiB a site | It did not move in 80 s. |
+| 24 groups whose rates differ sevenfold write 16 MiB a second, on disks of 256, 384, 512 and 768 MiB a site | The first write failed after 106 s, with **87%** of the site's disks holding data. The target is 80%. The two sites logged 134 events of placement. |
+
+The second lab's reserves are a tenth of its disks, so it had 31 MiB left that it could have used.
+
 ## Not done
-A node is still hot by its rate alone, and not by how long its requests wait. A group that has spread never gathers again.
+A node is still hot by its rate alone, and not by how long its requests wait. No measure has been found for that yet. A slow disk delays its journal at any load, a full link fills every node's window, and a gateway's windows keep most of the queue at the gateway. A group that has spread never gathers again.
+
+**The target for a large, busy group has not been measured under load.** It asks that 1,000 volumes with 40% of the writes, on four nodes a site of one lane each, carry 85% of what they do when spread by hand.
+A lab of that shape gave such a group three shards on three nodes a site, whether it was imported whole or grew by 20 volumes at a time. `--shards 4` uses all four. So each of the three has 13% of the writes, and the rest depends on the moves of other groups, which need a load above the threshold.

@@ -92,7 +92,7 @@ That last case showed that the history exists already, wherever the promoted sit
 promotion beside a hidden survivor, and `histories/one_trip.rs` replays it. Letting any node record would extend it to every group with one copy a site, from the moment of the first fault.
 
 ## The switch for a recorder in the survivor's own site
-Such a recorder can be lost, paused or rolled back with the survivor, so it is off by default. [The manual](../docs/deploying.md#2-write-a-file-for-each-process) says what it gives up.
+Such a recorder can be lost, paused or rolled back with the survivor, so it is off by default. [The manual](../docs/dev/processes.md#settings-that-trade-safety-for-speed) says what it gives up.
 
 With two copies a site, the sibling has every entry before it commits, and a member that restarts already waits for it. So `record_at_sibling` adds no message and no state: it only stops waiting for the witness.
 It does so only while the leases last. A write that was held up at the sibling could otherwise be acknowledged long after a promotion, with no fault of a clock.

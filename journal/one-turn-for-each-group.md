@@ -34,7 +34,7 @@ With little load the order hardly changes either figure. The old one then stays,
 
 The load stopped after 680 s, which is what ended the first two. So the target of 1.5 times is missed, at 2.3 or more. In runs with a cut of 20 s the new order was behind, with twice the backlog after 105 s.
 A guess is that the old one more often sets off auto-converge, which slows hosts and presses on the link. Levelling was only modelled.
-**Next:** measure all three on a quiet machine, and go back to the old order if the new one gains nothing.
+[Later](the-long-cut.md) the cause turned out to be the part of a slow link that the throttle left unused.
 
 ## Who gives the turns
 | Option | Why not |
@@ -61,4 +61,14 @@ The lanes' bids, the joiner's reservations and the lanes' setbacks are deleted. 
 A trial of 5 s still finds a group that outruns the cap. Lockstep stays, since a shard may have its turn while its sibling's node is busy.
 At version 19 every source goes ahead if its own lane fits, and a joiner grants whatever an old source asks.
 
-**Still open.** Hosts can make two groups that have begun outgrow the room together. Neither can give back what it has staged.
+## An impasse
+Hosts can make two groups that have begun outgrow the room together, however carefully it was promised. The options were reasoned about, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Promise room for all that hosts could write | That is the volumes' size, which a thin node seldom has. |
+| Let only one group at a time begin on a disk | One that cannot end then holds its part for ever, and a node's disk is used by one source. |
+| Set the layer aside, as a restart does | That keeps each block until it has been staged again, so it frees nothing. |
+| **After 20 s, the groups with the least at stake free their layers (chosen)** | They begin again by a comparison. It happens only if the witness reckons that another group then fits, so it cannot go round. |
+
+The source needs no new state, since a joiner without its layer already leads to a comparison. A source that knows of lost sectors gives nothing back, because the layer may have their last copy.

@@ -61,7 +61,7 @@ The last fixes of 0.3, to fencing, repair and the dirty map, cost nothing that t
 | `saturation`, writes a second | 94,000 to 111,000 | 93,000 to 116,000 |
 | `database:20000`, p50 and p99 of writes | 4.7 to 5.0 ms, and 10.3 to 11.0 ms | 4.4 to 5.1 ms, and 9.5 to 10.7 ms |
 
-So put the witness as near as a third site allows. The costs in availability are in [promises.md](../docs/promises.md#what-costs-availability), and each bug's file in the [journal](README.md#bugs) gives its own.
+So put the witness as near as a third site allows. The costs in availability are in [promises.md](../docs/dev/availability.md#what-costs-availability), and each bug's file in the [journal](bugs/README.md) gives its own.
 The figures in the rest of this page are from before these fixes.
 
 ## On one machine

@@ -6,7 +6,7 @@ The [latest runs of the simulator](simulator-checks.md#runs-after-the-last-fixes
 The last run of over a million seeds was on `2757b8d`, and the code has changed much since.
 
 An independent audit of `2757b8d` made 121 runs and 1,054,703 requests under faults, and found no lost write, stale read or fenced write that landed. It objected to four runs.
-In two, both sites of a crossed group wrote their own shards for up to 0.73 s after a cut. In two, a group waited for a promotion, as [listed](../docs/promises.md#what-costs-availability), after a site was lost along with the witness.
+In two, both sites of a crossed group wrote their own shards for up to 0.73 s after a cut. In two, a group waited for a promotion, as [listed](../docs/dev/availability.md#what-costs-availability), after a site was lost along with the witness.
 
 ## Measured stalls
 The longest that any volume went without a write, where the target is 2 s. The figures are from [one run of each scenario](audit-results.md#results)

@@ -38,7 +38,7 @@ At a heal every gateway dialled every far lane at once. A connection that nobody
 A limit on the rate alone would not do, because attempts that hang in a cut would all finish together at the heal. One queue for all sites would let a dead site hold up a near node.
 
 ## Results
-`scripts/bench-thousand` on 32 quiet virtual cores, once each. [docs/scale.md](../docs/scale.md) has the rest of the table. The build also let a gateway's idle lanes skip their ticks,
+`scripts/bench-thousand` on 32 quiet virtual cores, once each. [docs/dev/scale.md](../docs/dev/scale.md) has the rest of the table. The build also let a gateway's idle lanes skip their ticks,
 which is on the branch `fleet-gateway-rest` and was not measured alone. The earlier figures are from another machine, of 16 cores, so they show only the direction.
 
 | 134 nodes of two lanes, 40 gateways | Before | After | Aim |

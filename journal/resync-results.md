@@ -1,6 +1,6 @@
 # The measurements of resync for 0.2
 
-[docs/resync.md](../docs/resync.md) says how it behaves now.
+[docs/dev/resync.md](../docs/dev/resync.md) says how it behaves now.
 
 ## Measured
 

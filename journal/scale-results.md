@@ -1,6 +1,6 @@
 # The runs on 100 machines and as 1,034 nodes
 
-These were made for 0.2. [docs/scale.md](../docs/scale.md) has what follows from them.
+These were made for 0.2. [docs/dev/scale.md](../docs/dev/scale.md) has what follows from them.
 
 **twinsite has not been run on 1,000 machines.** We asked for them twice, and once for 256, and got none. The most that
 it has run on is 100. On those it also ran as 1,034 node processes, eleven to a core. That gives the witness, the manager
@@ -51,7 +51,7 @@ groups at both sites, found no wrong answer and none later than 10 s.
 - **No drop-outs without a fault: not shown.** That network at times [holds packets for a second](blips.md), which `eb06d6f` is designed to tolerate.
   But the probe saw no such silence during its run on 100 machines, so that run did not test that fix.
 - **A heal that leaves some paths down.** In a rehearsal on `b7341df`, two machines could not reach parts of the other site for up to 100 s after the heal. The 45 groups
-  that used those paths waited for them, three of them current at one site only. See [limits.md](../docs/limits.md).
+  that used those paths waited for them, three of them current at one site only. See [limits.md](../docs/dev/limits.md).
 
 ## To repeat it
 Write the files with `scripts/deploy-files` (these runs had `JOURNAL_BYTES=67108864 REPAIR_AFTER_SECONDS=15`), start every process at

@@ -147,7 +147,7 @@ Heat moves in real use too. The remedy would be to spread all old groups over th
 That was [then built](spreading-an-upgraded-node.md).
 
 ## The series for the release
-[Its rows](../docs/performance/runs.csv) are of `76d7e265`, on two machines: one for the seeds 9171 to 9173, and one for the rest. There was time for only one round beside the earlier releases.
+[Its rows](performance/0.4/runs.csv) are of `76d7e265`, on two machines: one for the seeds 9171 to 9173, and one for the rest. There was time for only one round beside the earlier releases.
 - The first version carried more than 0.3 on `peak`, `database` and `mixed`.
 - One run at 100,000 had a p99 of 14.6 ms with no cores taken, straight after an overloaded run of 0.3. The floors of that machine's first minutes were high too, at 2.8 to 3.8 ms. It was not traced.
 

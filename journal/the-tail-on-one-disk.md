@@ -48,3 +48,27 @@ It would carry 100,000 as well as 75,000 are carried now. The hypervisor disturb
 
 ## The gateway's switch
 On a fresh store at 75,000, in that same disturbed run, `save_in_background` gave 5.24 and 12.2, against 7.60 and 16.6, and 8.55 and 20.3.
+
+## Two more remedies
+The same load on another quiet machine, with a store aged to 9.2 GB ("Try remedies for checkpoints' cost and for the tail on a shared disk"). Each cell is one run of 5 s.
+
+**Rounds** make a node's lanes begin their journals' writes together, so that the kernel joins their flushes. That is as near as lanes can come to sharing a sync without sharing a file.
+
+| At 75,000; the floor had 2.48 and 6.5 | p50, p99 | Flushes in 7 s |
+|---|---|---|
+| **As it is (kept)** | 5.78, 10.0 and 5.58, 9.8 | 52,000 |
+| Rounds | 6.10, 11.9 and 5.44, 29.6 | 50,000 and 55,000 |
+| A checkpoint has 4 writes in flight | 5.37, 9.4 and 5.84, 9.7 | 52,000 and 51,000 |
+| Four lanes on a fresh store | 6.79, 11.2 and 5.89, 10.3 | 45,000 and 51,000 |
+| The same with rounds | 6.24, 12.5 and 6.32, 12.4 | 49,000 and 51,000 |
+
+Rounds saved no flush, since those already follow one another without a gap, and they added a wait. Four lanes are now about as good as two.
+
+**Allocating the data file 16 MiB ahead** should spare a growing store some writes of metadata. On a fresh store it had 64 and 2,060, and then 8.03 and 26.0, between runs without it of 9.04 and 18.3, and 12.2 and 26.9.
+The hypervisor disturbed all four, and the floor had 3.41 and 9.2. It showed no gain, and did not ship.
+
+So at 75,000 the p99 was 1.5 times that machine's floor on the aged store, and 2.0 times in the disturbed run. **At 100,000 it was 49 ms,** with 28 in `journal`, 13 in `peer` and 17 in `save`. A fresh store had 17.
+The disk then takes 1.55 GB/s, which is nearly twice what the hosts write to both sites, since few blocks are rewritten within one checkpoint. Its requests each took under 2 ms at p99, so the tail is not that of a few slow ones.
+It fits a disk that is nearly full of work, where each batch grows while the last is written. No order of the same bytes has helped, and only writing a payload once has.
+
+A lone write had a median of 2.37 ms over the floor's 1.80, which is 1.32 times: 0.30 in `journal` and 0.21 in `save`.

@@ -34,4 +34,24 @@ From then on it shares its bitmaps with the dirty map wherever they are equal. T
 **Tests.** `ancestry/tests.rs` compares the record with a model of every sector in 1,000 random histories, and demands that it is exact both ways.
 The simulator's check of last copies had excused single sectors after any restore, and writes in flight. At version 20 it excuses neither, and a new script lets the source rot once the resync has begun.
 
-**What remains.** A copy that left at version 19 has no such record. Nor has one of another timeline.
+## Two gaps, found by reading
+Both lost a write that was in flight, and `histories/in_flight.rs` staged each before its fix.
+
+**The resync began before the survivor had applied the write.** The joiner was told once which entries in flight had been committed, and a resumed attempt never applied any.
+
+| Option | Why not |
+|---|---|
+| Begin only once the survivor's tail is applied | A copy that cannot commit may still be a source, and would then wait for ever. |
+| Apply the entries beneath the staged layer | A comparison may have found a block equal that they change. |
+| **The attempt begins again, and a layer is resumed only on a store that has all those entries (chosen)** | Nothing is dirty before the first of them is applied, so as a rule nothing has been staged. Otherwise it costs a comparison. |
+
+**The copy left at version 19.** The record is now kept at any version, and only left out of what version 19 stores and sends. A member that has lost it that way recalls it from the dirty blocks.
+A wrong guess was that the recalled record holds wherever the joiner's store stands. The model showed a joiner that had a later snapshot, and had written to the volume since.
+
+So at version 19 a restart changes the state, and the store's tests of dirty maps noticed that. Their logs have never been raised, and such logs now keep no record. So they covered its cost at neither 19 nor 20.
+They now raise their logs to 20 and write in a new view, as a survivor does. Four pass with their limits unchanged. The fifth found that a lone sector takes 10.5 bytes where 4 were documented.
+Its block and its sector are each in two maps. Sharing their bitmaps was considered, but those differ as soon as one partly written block of a span is overwritten whole, so it would only have helped that test.
+Deriving the record from the dirty maps until a resync begins would need a third map of exceptions, and a pass over all sectors on the lane. So the cost stays, and [the limits](../docs/dev/limits.md#memory) now allow 12 bytes, which the test checks.
+
+**What remains.** Version 19 stores the same whether or not a later write has covered one that was in flight, and its messages cannot say how far the joiner is. So a resync at 19, or a recalled record, saves such sectors as diverged data, as 0.4.1 does.
+A copy of another timeline has no record either.

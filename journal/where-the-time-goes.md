@@ -36,7 +36,7 @@ Three runs each, in turn, with seeds 5, 6 and 7. The runs at 200,000 had the fir
 The table also showed a regression that the shorter runs on 3,000 volumes had not: the fences and repeats of version 20 had added a quarter to the nodes' computing.
 So the order of work was the nodes' time in user space, then checkpoints, and then threads that follow the heat.
 
-## After the work of 0.5
+## Midway through 0.5
 Three runs each, in turn, with seeds 7301, 7302 and 7303, and the load generator of `339a8c4f` for both. Cores and stages are the medians of the three.
 The runs at 200,000 used `scripts/bench-profile` with the floor and a warm-up of 5 s, so `perf` did not sample them. No answer was wrong in any run.
 
@@ -62,7 +62,40 @@ The runs at 200,000 used `scripts/bench-profile` with the floor and a warm-up of
 **The most that is carried has not risen.** It is level with 0.4.1, where `c45b7d8f` was 13% behind. A write still costs 5% more CPU time than in 0.4.1, and under this overload the median write waits longer and more writes fail.
 At 200,000 the p99 is 6 to 9 ms, where `c45b7d8f` had 16 and 374, though those runs were on another machine and had a longer warm-up.
 
-**The nodes' time in user space still stands in the way.** They compute for 44 µs a write, which is their computing cores over the rate carried. 0.4.1 takes 40, `c45b7d8f` took 49, and their share of the limit is under 10. The gateways compute for 20 µs more.
+**The nodes' time in user space still stood in the way.** They compute for 44 µs a write, which is their computing cores over the rate carried. 0.4.1 takes 40, `c45b7d8f` took 49, and their share of the limit is under 10. The gateways compute for 20 µs more.
 The machine has 28.5 to 29.8 of its 32 cores busy, and the nodes and gateways wait for 0.3 of a core, so more threads have little to gain. To carry 400,000 on their 20 cores, a write must cost 50 µs in place of 95.
 
 At 200,000 the busiest groups are no slower than the others, and the disk's stages are short. The 1.2 ms that the median has over the floor's is in `peer` (0.5 over the round trip), in `network` (0.4), and outside the gateway (0.3).
+
+## After the work on turns and checkpoints
+This is after [a node's cheaper turn](half-a-turn.md), [cheaper checkpoints](cheaper-checkpoints.md), [the gateway's slots](two-lanes-for-one.md) and [haste](haste.md). They were measured only together.
+Three runs each, in turn, with seeds 8411, 8412 and 8413, and the load generator of `00a81dec` for both, which [naps under overload](a-cheaper-load.md). The rest is as in the table above, on another machine of the same kind. No answer was wrong in any run.
+
+| | 0.4.1 (`9a8089a6`), offered 400,000 | `00a81dec`, offered 400,000 | `00a81dec`, offered 200,000 |
+|---|---|---|---|
+| Carried, in thousands a second; the limit is 444 | 229, 222, 223 | 274, 272, 276 | All |
+| Seconds for 6 million writes; the limit is 13.5 | 27 | 22 | |
+| A write's p50, ms; the limit is 1.5 | 360, 738, 580 | 226, 278, 237 | 2.48, 2.49, 2.24 |
+| Its p99, ms | 11,200, 11,300, 11,200 | 11,000, 10,900, 10,800 | 5.46, 5.62, 5.30 |
+| The floor's p99, ms | | | 2.58, 2.58, 2.88 |
+| The p50 of the busiest 1% of groups, and of the others, ms | 8,000 and 200 | 7,000 and 180 | 2.5 and 2.5 |
+| Errors | 5,100, 19,000, 13,000 | None | None |
+| Requests not sent within 10 s, in millions | 1.3, 1.4, 1.3 | 0.9, 0.9, 0.8 | None |
+| CPU time a write, µs; the limit is 34 | 88, 89, 89 | 74, 75, 74 | 95, 95, 95 |
+| Nodes' cores: compute, send, disk, wait | 8.8, 1.1, 2.3, 0.2 | 8.5, 1.4, 2.4, 0.1 | 11.0 in all |
+| Gateways' cores, likewise | 3.9, 2.7, 0.1, 0.2 | 4.6, 3.1, 0.1, 0.2 | 8.0 in all |
+| The cores of a node's busiest thread | 0.98, 0.98, 0.96 | 0.96, 0.96, 0.96 | 1.00, with polling |
+| The cores of a gateway's busiest thread | 0.91, 0.93, 0.93 | 0.99, 0.99, 0.98 | 1.00, with polling |
+| The load's cores, and the link's | 4.5 and 1.3 | 5.0 and 1.9 | 4.0 and 3.2 |
+| The p50 by stage, ms: gateway's queue, network, journal, peer, save | 13, 49, 0.8, 79, 0.4 | 14, 103, 0.5, 18, 0.4 | 0.03, 0.3, 0.05, 1.85, 0.04 |
+| Memory of the nodes and gateways, MiB | 1,741, 1,630, 1,652 | 1,593, 1,755, 1,506 | 1,292, 1,102, 1,269 |
+| Cores that the hypervisor took | 0.0, 0.1, 0.0 | 0.2, 0.0, 0.0 | None |
+
+**It carries 23% more than 0.4.1, with 16% less CPU time a write, and no request that was sent failed.** The target is still missed by far. The nodes compute for 31 µs a write, where 0.4.1 takes 39. The gateways take 29 µs in all, where 0.4.1's take 32.
+So [the disturbed run](half-a-turn.md#on-real-processes-the-gain-is-not-confirmed) that carried 111,000 showed no regression. 0.4.1 itself carried 4% more here than in the table above, so comparisons between the two tables flatter this build a little.
+
+**The gateways' lanes now stand in the way.** Each gateway uses four, and together they take 7.9 to 8.0 cores, of which 0.2 is waiting. The queue has moved from `peer`, between the nodes, to `network`, between a gateway and its node.
+The nodes are close behind, since their busiest thread takes 0.96 of a core. The machine has five cores to spare, and at 74 µs a write those would carry about 50,000 more once the load and the link have had their part. That is an estimate.
+So [second lanes](two-lanes-for-one.md) are worth measuring again, but they cannot reach the target. For 400,000 on 20 cores, a write must still cost 50 µs.
+
+At 200,000 the p99 is 2.12, 2.18 and 1.84 times the floor's. The median has 0.9 ms over the floor's: 0.35 in `peer`, 0.3 in `network`, and about 0.2 outside the gateway. The stages' p99s are 3.6 to 3.7 ms for `peer`, 1.2 to 1.4 for `network`, and 0.6 for the journal.

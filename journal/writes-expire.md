@@ -48,4 +48,4 @@ The options, of which only the last was built:
 - **Hold writes for 0.25 s after a pause of over 0.8 s, and meanwhile drop what departed hosts have left (chosen).** It costs a request nothing.
 
 A connection's first write now also waits for its host's writes that are under way, in case an older connection is dead and its close was lost.
-[docs/promises.md](../docs/promises.md#writes-that-a-host-has-given-up-on) lists what remains.
+[docs/promises.md](../docs/dev/fencing.md#writes-that-a-host-has-given-up-on) lists what remains.

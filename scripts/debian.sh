@@ -4,7 +4,7 @@
 install_missing() {
     local need packages=() as_root=()
     for need in "$@"; do
-        PATH=$PATH:/usr/sbin:/sbin command -v "${need%%:*}" >/dev/null || packages+=("${need#*:}")
+        PATH=$PATH:/usr/sbin:/sbin command -v "${need%:*}" >/dev/null || packages+=("${need##*:}")
     done
     [ ${#packages[@]} -gt 0 ] || return 0
     [ "$(id -u)" = 0 ] || as_root=(sudo)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A node of 16 lanes must take at most a quarter more memory than docs/limits.md allows. To need less, this stops the
+"""A node of 16 lanes must take at most a quarter more memory than docs/dev/limits.md allows. To need less, this stops the
 other site, and takes what its smaller journal saves off the allowance. CONTROL=1 gives the node one lane."""
 
 import re

@@ -6,7 +6,7 @@
 
 **Cause, as read.** Volumes are always thin: zeros are stored as holes, and nothing reserves space.
 
-**Open.** The flag asks that later writes to the range need no space. No change short of reserving space, which is a new feature, gives that:
+**What was weighed at first.** The flag asks that later writes to the range need no space. No change short of reserving space, which is a new feature, gives that:
 
 | Option | Why not |
 |---|---|
@@ -16,4 +16,9 @@
 
 A reservation would have to be counted by placement, resyncs, moves, snapshots and the admission of writes, at every copy.
 
-**Test.** `no_hole_is_ignored` in `checks/known-issues`, expected to fail.
+**Fix.** Such zeros are now written as data after all (`Action::Fill` in `crates/io/nbd`), as a server on any file system that copies on write does. They take their space at once, count in `capacity`, show as allocated,
+and get `ENOSPC` themselves if there is no room. Overwriting them adds nothing once the next checkpoint has freed them. What stays true is that a node which others have filled refuses all writes.
+The manual's settings for QEMU have `discard=unmap`, with which a guest's own trims, `qemu-img convert` and a mirror stay thin.
+Together with `NBD_CMD_FLAG_FAST_ZERO` the request gets `ENOTSUP`, and over 128 MiB `EOVERFLOW`, both as the protocol foresees.
+
+**Test.** `zeros_that_may_leave_no_hole_are_data`, and `qemu_io_writes_zeroes_and_discards` on real processes.

@@ -9,3 +9,6 @@
 **Open.** No fix has been built. Ids are random, so no single number can stand for the deleted ones. Without its tombstone, a group on an old disk is unlisted and stops the creation of volumes, and an old backup lists it again.
 
 **Test.** `tombstones_are_never_dropped` in `checks/known-issues`, expected to fail. It shows that they are kept, and measures no memory.
+
+**A later soak.** It made, wrote and purged 380 volumes in 19 groups, with no snapshots. The manager grew from 37 to 40 MiB, and the gateway from 12 to 13. That is too short to show a bound.
+By reading, a gateway keeps the state of every shard that it has ever used (`gateway/router/shards.rs`), and the manager keeps its last 50,000 events. To drop a shard's state, the gateway must be sure not to use its request ids again.

@@ -6,7 +6,7 @@ or was too slow to carry the opening of a view within 3 s. Every process and the
 **Cause.** A member was suspected only if it stayed disconnected. The data lane timed out, the next connection carried the small messages at once, and that cleared the suspicion.
 Nothing measured whether work got done.
 
-**Fix.** One rule, in `protocol/src/pace/`, judges paths and disks by a deficit against a fixed minimum rate. [docs/promises.md](../../docs/promises.md#paths-and-disks-that-do-too-little) gives its figures.
+**Fix.** One rule, in `protocol/src/pace/`, judges paths and disks by a deficit against a fixed minimum rate. [docs/promises.md](../../docs/dev/availability.md#paths-and-disks-that-do-too-little) gives its figures.
 The deficit of a path belongs to the pair of nodes, and outlives connections and views. A member suspects the peer whose path has failed, and the witness's rules decide as they do at a cut.
 A copy is not admitted while the path to any member has failed, and such a path is tested with 16 KiB of padding ten times a second.
 

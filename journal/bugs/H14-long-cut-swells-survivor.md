@@ -42,7 +42,7 @@ In a lab, 65,000 scattered writes during a cut all reached the other site, altho
 A dense map takes 2% more memory. With two absent copies, each write looks its span up a few more times. A bitmap that stays unchanged is no longer rewritten, so rot in one of its copies is found only at the next start.
 If both copies of the checkpoint are rolled back, the bitmaps that they refer to may be gone, and the node then starts empty, as it does when the store's map is gone.
 
-**What remains.** The maps are still in memory, at 2 bytes for each scattered block and at most a bit for each block of the volumes. That meets the [target](../../docs/resync.md) of 64 MiB for each TB of volumes, but it is 470 MiB for each TB that was written,
+**What remains.** The maps are still in memory, at 2 bytes for each scattered block and at most a bit for each block of the volumes. That meets the [target](../../docs/dev/resync.md) of 64 MiB for each TB of volumes, but it is 470 MiB for each TB that was written,
 and `docs/limits.md` allows 256 for each TB that is stored. So a node that stores little else can exceed its allowance beyond about 400 million blocks, and copies that left at different times share few bitmaps or none.
 `known_issue_a_map_of_scattered_blocks_outgrows_the_memory_allowed_for_their_data` shows it.
 Writes to parts of blocks add [a map of sectors](L2-resync-spreads-loss.md), with 2 bytes for each such sector and at most a bit for each sector of the volumes. With it the maps can exceed that target too.

@@ -37,4 +37,4 @@ A later record, for sectors that can be read again, had no check. It has one now
   | 44, and the process that carries the link | 1,000 | The same core is shared with that process | 2.5 s | 6,221, and copies dropped out |
 
   The original machines were 91% busy, and also carried their own tunnels. By reading, the size of the fleet does not enter into it: a group with both sites needs leases only among its members, and a node had at most 21 connections.
-  To its peers, a node that is not run for most of a second is the same as one that has died, so its leases must end. [Limits](../../docs/limits.md) says so. The original run has not been repeated, so a second cause is not ruled out.
+  To its peers, a node that is not run for most of a second is the same as one that has died, so its leases must end. [Limits](../../docs/dev/limits.md) says so. The original run has not been repeated, so a second cause is not ruled out.

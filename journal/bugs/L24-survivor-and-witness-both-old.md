@@ -33,7 +33,7 @@ With an empty witness, `status` reports possible loss. With an old one it does n
 
 A second review looked for a healthy group that the last two parts could stop, and found none. Both compare positions only within one timeline and one shard, and a group that is created again has a new id.
 In 2,400 random histories of pauses, restarts, cuts and moves with real gateways, no copy concluded that its log had gone back, and every group recovered. Each part's tests fail without it.
-Any gateway may speak of any group, so a thief with a gateway's credential can stop every group, as [the limits](../../docs/limits.md) say.
+Any gateway may speak of any group, so a thief with a gateway's credential can stop every group, as [the limits](../../docs/dev/limits.md) say.
 A third review found that a restarted gateway, at its first save, dropped the points of every group that no host had used yet. It now drops only those of a group that it has seen lose its last volume,
 so the few bytes of one that was deleted while it was unused stay. See `the_saved_point_of_a_group_that_no_host_has_used_since_a_restart_is_kept`. The saving also made [a forged point](new-forgery-outlasts-removal.md) last.
 A fourth found [two more gaps in the use of the saved points](new-saved-points-go-unused.md). It only read what a hung, full or rotten gateway disk does: one save at a time runs on another thread, and a file that fails its checksum counts as empty.

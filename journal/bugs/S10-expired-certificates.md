@@ -13,8 +13,11 @@ The other suspicions of the same reports were tried as [S9](S9-catalog-cannot-be
 
 **Test.** `a_certificate_is_named_before_it_ends_and_is_a_fault_afterwards`, `status_is_not_ok_once_the_managers_own_certificate_has_expired` and `doctor_sees_that_etcd_or_the_manager_could_not_outlive_a_site`.
 
+`maintenance begin` at first still allowed a stop, after which the process could not have connected again. It now refuses while any of those faults is listed, which the second test checks.
+It does not work out which processes the stopped one must reach, since a renewal takes seconds and needs no restart.
+
 **Cost.** Each manager makes a TLS handshake with each member of etcd every 2 s.
 
-**What remains.** No software here can see where a machine stands. That etcd's members and the managers are spread as [the documents](../../docs/catalog.md#on-etcd) say is taken on trust, as is the witness's third site.
+**What remains.** No software here can see where a machine stands. That etcd's members and the managers are spread as [the documents](../../docs/deploying.md#keep-the-catalog-on-etcd) say is taken on trust, as is the witness's third site.
 
 **Review.** An independent review saw the first test fail without the fix, and showed the case of etcd. A second review saw the other two fail without their fixes. It found that a member which is only cut off was to be brought back, and the advice now names the network too.

@@ -18,4 +18,4 @@ An independent test of the operator's tools then lost one that had been detached
 The test is `a_catalog_whose_disk_goes_back_regains_an_attachment_that_has_replaced_its_own`.
 
 **What remains.** Such a host can get errors until that is saved. An attachment is still lost if too few gateways that know it are running when the manager starts.
-The lost setting and the volume that is listed as ready, which [the manual](../../docs/catalog.md#an-old-catalog) describes, were not attempted.
+The lost setting and the volume that is listed as ready, which [the manual](../../docs/dev/catalog.md#an-old-catalog) describes, were not attempted.

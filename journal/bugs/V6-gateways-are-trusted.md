@@ -2,11 +2,11 @@
 
 **Found by.** An independent review of the project's records.
 
-**How it showed.** A gateway whose own file has `serve_unattached` read a volume that was attached only to another. By [the limits](../../docs/limits.md), its credential can also stop any group, only a node's certificate can be revoked, and a flood of handshakes delays new callers. Those three were not staged.
+**How it showed.** A gateway whose own file has `serve_unattached` read a volume that was attached only to another. By [the limits](../../docs/dev/limits.md), its credential can also stop any group, only a node's certificate can be revoked, and a flood of handshakes delays new callers. Those three were not staged.
 
 **Cause.** Only gateways enforce attachments, and nodes believe every gateway.
 
-**Open.** Each part needs a new feature.
+**Fixed** by [passes](../what-a-gateway-reaches.md) and revocations, but for the flood. Each part needed a new feature.
 
 | Part | Why today's records do not settle it | What it needs |
 |---|---|---|
@@ -16,4 +16,4 @@
 | Revoking one certificate | Only a node has a removal that every process stores. `catalog forget-gateway` is no revocation: such a gateway may return. | A command, and a stored list of revoked holders |
 | A flood of handshakes | A caller cannot be told from a stranger before its handshake. | A filter on addresses, which a firewall gives |
 
-**Test.** `gateway_reaches_every_volume` in `checks/known-issues`, expected to fail.
+**Test.** `a_gateway_reaches_only_what_is_attached_to_it_and_needs_no_manager_for_that`, and `gateways` in the simulator's `hostile`.

@@ -6,7 +6,9 @@
 
 **Cause, as read.** A copy is admitted only once it reaches every member, and a site returns only with a copy of every shard.
 
-**Open.** In the case that remains, the site cannot be admitted as it is placed. A write commits only when every member has it, so the copy whose path is cut cannot be a member. Three ways round that were weighed.
+**Fixed where the serving site has a spare node.** The manager moves the *current* copy within its own site, which was overlooked below. That takes nothing of the link, and the copy that is out keeps its image.
+
+**Open without one.** The site cannot be admitted as it is placed. A write commits only when every member has it, so the copy whose path is cut cannot be a member. Three ways round that were weighed.
 
 - *Admit the other shards alone.* The site would then hold new writes of one shard beside the old image of another. If the survivor were lost, a promotion would give write B without the earlier write A, which P4 forbids.
   It would also destroy the site's only ordered image. A site that has no such image to protect is already admitted shard by shard.

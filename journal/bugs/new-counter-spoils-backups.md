@@ -12,7 +12,7 @@ groups in it. A gateway could do the same through an adoption, with the epoch of
 **Cost.** None.
 
 **What remains.** A member can still give a counter of its own group the highest valid value. The manager then cannot confirm a later change of that volume's fences, or of that group if the counter is the layout's revision.
-That is corruption of the thief's own group, which the [limits](../../docs/limits.md) allow. Backups can still be restored.
+That is corruption of the thief's own group, which the [limits](../../docs/dev/limits.md) allow. Backups can still be restored.
 It outlasts the removal, so it is a known issue: `known_issue_a_forged_counter_keeps_a_volumes_fences_from_being_changed`. No fix has been tried.
 
 **Review.** An independent review had a gateway offer the highest valid epoch. It was adopted, the next detachment raised it, and the manager then ignored every copy of that group.

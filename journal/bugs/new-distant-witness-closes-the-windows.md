@@ -14,7 +14,7 @@ On real processes with the witness 150 ms away, the 96 reads took 1.4 s and the 
 
 **Cost.** A reply has one more field.
 
-**What remains.** A shard may have 6 MiB of large writes uncommitted, so a survivor writes at most that much to it for each answer of its recorder. That is about 20 MB/s at 150 ms. A host that queues more than that carries in 10 s meets an [overload](../../docs/audit.md#overload).
+**What remains.** A shard may have 6 MiB of large writes uncommitted, so a survivor writes at most that much to it for each answer of its recorder. That is about 20 MB/s at 150 ms. A host that queues more than that carries in 10 s meets an [overload](../../docs/dev/audit.md#overload).
 
 **Review.** An independent review saw both tests of `distant_witness.rs` fail with the peer wait ignored, and reran the scenario. It also ran `overload_mild` and `overload_deep`, which came out as before, so overload is still noticed.
 A node that lies about its peer wait can at most open its own window to the maximum, because the gateway believes no more than the request has taken. That had no test, so the review added `a_peer_wait_counts_for_no_more_than_the_request_has_taken`.

@@ -1,7 +1,7 @@
 # A forged commit stopped a group after its node had been removed
 
 **How it showed.** It was found by reading, and then staged. A node answered one write with the highest timeline, and was removed. The gateway failed every later write of that group until it restarted, and for good once gateways kept their points on disk.
-With a forged index, the gateway stopped the honest member when it next connected to it, which could be long after the removal. The [limits](../../docs/limits.md) let a node stop its group only until it is removed.
+With a forged index, the gateway stopped the honest member when it next connected to it, which could be long after the removal. The [limits](../../docs/dev/limits.md) let a node stop its group only until it is removed.
 
 **Cause.** A gateway kept the furthest commit of each shard, and not who had named it. It refuses commits of [older timelines](new-acknowledged-after-a-promotion.md), and tells members that [their logs are too short](L24-survivor-and-witness-both-old.md).
 

@@ -14,7 +14,7 @@ That is just what the author itself relies on when it finds its own proposal voi
 
 **Cost.** None.
 
-**What remains.** The group still waits while that member cannot reach the author, which may have made the proposal active. [The promises](../../docs/promises.md#what-costs-availability) list that cost.
+**What remains.** The group still waits while that member cannot reach the author, which may have made the proposal active. [The promises](../../docs/dev/availability.md#what-costs-availability) list that cost.
 `that_change_waits_only_until_the_restarted_member_reaches_the_standby` shows that the wait then ends.
 
 **Review.** An independent review found it. Another read the fix against early denials, clones, a third witness and one old disk, ran the whole model, and found nothing.

@@ -17,7 +17,7 @@ And a node stayed on record as a keeper after its data was gone, until its copy 
 **Cost.** An old backup can name a keeper whose data has been discarded since. Until that node is heard or removed, `node check` and `--discard` are refused.
 A volume that the catalog has as exclusive stays so, even if the backup knows that it was shared later, unless the manager has heard that from a member. Share it again. Once a volume's access has changed, a write's token is up to five bytes longer.
 
-**What remains.** A fence that neither the backup nor any remaining node knows of is lost, as [the limits of fencing](../../docs/promises.md#the-limits-of-fencing) say.
+**What remains.** A fence that neither the backup nor any remaining node knows of is lost, as [the limits of fencing](../../docs/dev/fencing.md#the-limits-of-fencing) say.
 
 **Review.** An independent review saw the first, fourth and fifth of those tests fail without the fix. It found that the merge was not always safe: a backup from a timeline that had been given up made a volume shared that the operator had since made exclusive.
 The first remedy held only for a listed volume with a serving copy in the manager's hearing. A second review found two more holes, both because epochs were counted from the catalog's: a restore to an empty catalog

@@ -20,7 +20,7 @@ On real processes, `a_former_survivor_that_a_restore_has_stopped_gets_the_promot
 **Cost.** A restore can be refused. If the promoted site is gone for good, a restore stops the former survivor until the operator promotes it with `--accept-older-image`. The catalog's record of a promoted group has one more field, which older records may lack.
 
 **What remains.** Until the restore, a former survivor serves old data. `former_survivor_serves_before_the_restore` shows it. No fix is possible, because every running process sees the same in these two histories:
-1. Site b is down. The survivor restarts, and the witness and the manager start on empty folders. The group [must serve](../../docs/promises.md#what-costs-availability), and the manager may not be on the path of recovery.
+1. Site b is down. The survivor restarts, and the witness and the manager start on empty folders. The group [must serve](../../docs/dev/availability.md#what-costs-availability), and the manager may not be on the path of recovery.
 2. The same, but site b was promoted, and went down again, while the survivor was off.
 
 In the three exceptions a former survivor goes on until the operator acts on the refusal. There is no refusal if the promoted copy has moved to a node that is off, and that neither the backup nor the manager's settings list, or that only the backup lists, as removed.

@@ -1,7 +1,7 @@
 # Block status replies that a host does not read swell the gateway
 
 **How it showed.** An independent tester of the clients wrote every other block of 16 MiB. Then 60 connections each sent 1,400 `NBD_CMD_BLOCK_STATUS` and read nothing.
-The gateway held 2,012 MiB, where [the limits](../../docs/limits.md) allow 926.
+The gateway held 2,012 MiB, where [the limits](../../docs/dev/limits.md) allow 926.
 
 **Cause.** A block status request counted as no bytes, and so did its reply of up to 32 KiB. Only the limit of 1,024 requests for each connection applied.
 The replies were also encoded into the connection's buffer for headers, which keeps its size after it has been written.

@@ -194,7 +194,10 @@ impl Deployment {
                 NodeOptions { id, witnesses: vec![WitnessId(0)], seed: id.number().into() };
             let mut node = Node::new(options, Default::default(), Lsn(0), now);
             for group in (0..groups).map(|it| GroupId(u128::MAX - it)) {
-                node.handle(now, Event::Local(NodeInput::Layout(layout(group, &placements))));
+                node.handle(
+                    now,
+                    Event::Local(NodeInput::Layout(layout(group, &placements).into())),
+                );
             }
             (id, node)
         };

@@ -5,6 +5,8 @@
 //! instructions and the misses of a lane's cache on a machine that is too busy to time anything:
 //!
 //!     valgrind --tool=callgrind --cache-sim=yes --LL=1310720,20,64 --toggle-collect='*measured*' steady 3000 20000
+//!
+//! Set `GLIBC_TUNABLES=glibc.cpu.x86_rep_movsb_threshold=1000000`, or each byte of a payload's copy may count as one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -33,7 +35,8 @@ use twinsite_protocol::{Effect, Event, Machine};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const WITNESS: Peer = Peer::Witness(WitnessId(0));
-const GROUP_VOLUMES: u64 = 20;
+/// A group of 20 volumes has a shard on each of four lanes.
+const GROUP_VOLUMES: u64 = 5;
 const BLOCKS: u64 = 1 << 20;
 
 /// In each step every machine takes a turn, and each site's hosts send so many requests, a fifth of them reads.
@@ -114,7 +117,9 @@ struct Network {
 }
 
 impl Network {
+    /// Like a driver, it decodes all of a turn's messages before the machine has the first.
     fn receive<M: Machine>(&mut self, me: Peer, machine: &mut M) {
+        let mut events = Vec::with_capacity(64);
         for (_, peer) in self.opened.extract_if(.., |(to, _)| *to == me) {
             machine.handle(self.now, Event::Connected(peer));
         }
@@ -124,7 +129,7 @@ impl Network {
                 while !rest.is_empty() {
                     let message;
                     (message, rest) = codec::take_message(rest).expect("it was encoded here");
-                    machine.handle(self.now, Event::Message(*from, message));
+                    events.push(Event::Message(*from, message));
                     self.messages += 1;
                 }
                 self.bytes += bytes.len() as u64;
@@ -132,6 +137,8 @@ impl Network {
                 self.spare.push(bytes);
             }
         }
+        machine.expect(&events);
+        events.into_iter().for_each(|it| machine.handle(self.now, it));
         if self.ticks {
             machine.handle(self.now, Event::Tick);
         }
@@ -269,6 +276,10 @@ impl GatewayLane {
                 result.expect("no request fails");
                 self.answered += 1;
             }
+            HostEffect::Check(check, _) => {
+                self.tell(now, host, HostEvent::Seen { check, is_there: true, checks: 1 })
+            }
+            HostEffect::DropCheck(_) | HostEffect::Lapsed => {}
             other => panic!("a steady host is asked {other:?}"),
         }
     }
@@ -310,8 +321,9 @@ impl Deployment {
     fn start(&mut self) {
         for founded in [false, true] {
             for lane in &mut self.nodes {
-                lane.inputs
-                    .extend((0..self.groups).map(|it| NodeInput::Layout(layout(it, founded))));
+                lane.inputs.extend(
+                    (0..self.groups).map(|it| NodeInput::Layout(layout(it, founded).into())),
+                );
             }
             self.settle();
         }
@@ -349,10 +361,9 @@ impl Deployment {
         }
     }
 
-    /// One group of each site makes 40% of its requests.
+    /// The groups follow Zipf's law. Of 300 at a site, the busiest three make a quarter of its requests.
     fn draw_host(&mut self, site: Site) -> ConnectionId {
-        let pair =
-            if self.rng.random_bool(0.4) { 0 } else { self.rng.random_range(0..self.groups / 2) };
+        let pair = ((self.groups / 2 + 1) as f64).powf(self.rng.random()) as u64 - 1;
         let group = 2 * pair + site.index() as u64;
         ConnectionId(group * GROUP_VOLUMES + self.rng.random_range(0..GROUP_VOLUMES))
     }
@@ -408,7 +419,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (volumes, writes): (u64, usize) = (volumes.parse()?, writes.parse()?);
     let mut deployment = Deployment::new((volumes / GROUP_VOLUMES).max(2));
     deployment.start();
-    deployment.load(writes);
+    println!("The hosts are connected.");
+    deployment.load(writes.max(60_000));
     deployment.measured(writes);
     deployment.settle();
     assert!(deployment.gateways.iter().all(|it| it.queues.is_empty() && it.answered == it.sent));

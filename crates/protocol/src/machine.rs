@@ -30,6 +30,9 @@ pub trait Machine {
     /// What the machine asks of the rest of the process.
     type Output;
 
+    /// Shows it a batch before it handles that, so that it can fetch its memory. It changes nothing.
+    fn expect(&self, _events: &[Event<Self::Input>]) {}
+
     fn handle(&mut self, now: Instant, event: Event<Self::Input>);
 
     /// Does the work that the last events made possible and appends the effects to `effects`.
@@ -47,10 +50,14 @@ pub trait Machine {
         false
     }
 
-    /// A driver need not wake for a tick before this time. Any event may change it.
+    /// It needs no tick before this time. Any event may change it.
     fn rests_until(&self) -> Instant {
         Instant(0)
     }
+
+    /// Appends the peers whose heartbeats a tick at `now` must see. A driver may leave those that
+    /// [may wait](Message::may_wait) unread until then.
+    fn due_heartbeats(&self, now: Instant, peers: &mut Vec<Peer>);
 
     /// The last invalid message from or for each peer since the last call. It is only for the log.
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {

@@ -91,6 +91,10 @@ pub enum Mutant {
     RestoreStaleMemory,
     /// A shared volume's member goes on after it has lost a split.
     IgnoreSplit,
+    /// A gateway that starts reports a cut, although it has had none.
+    InventCut,
+    /// A shared volume's member is kept out when the other site has lost a split.
+    DoubtWinner,
     /// An anonymous client writes whoever holds the volume.
     AnonymousBypass,
     /// A grant works again once its host, which was detached, is attached again.
@@ -109,6 +113,14 @@ pub enum Mutant {
     ForgetUnread,
     /// A gateway does not tell the log that one of a path's connections has been lost.
     HideLostConnection,
+    /// A gateway does not tell the log that a registered host will send a write again.
+    HideFailedWrite,
+    /// A gateway says that a registered host still has its path, and does not wait for the host to show that.
+    AssumePathHeld,
+    /// A registered host's write is cut into parts, so that a bounce can leave some of them in place.
+    CutHostWrite,
+    /// A gateway acknowledges a write that the log has refused as a possible repeat.
+    AcknowledgeDoubt,
     /// A request from one run of a gateway erases the history of its other runs.
     ForgetOtherRuns,
     /// A leader acknowledges a write that the log has refused.
@@ -355,6 +367,8 @@ impl Mutant {
         Mutant::MarkUncommitted,
         Mutant::ReviveHost,
         Mutant::IgnoreHostsSite,
+        Mutant::InventCut,
+        Mutant::DoubtWinner,
         Mutant::IgnoreRevocation,
         Mutant::ReviveAttachment,
         Mutant::SpareFormerWriter,

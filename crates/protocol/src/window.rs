@@ -12,6 +12,17 @@ const VERY_LATE: Duration = Duration::from_millis(500);
 /// The longest target latency that makes few answers very late.
 const UNHURRIED: Duration = Duration::from_millis(350);
 
+/// A request and its answer that spend longer than this between two processes of one site have queued for a lane.
+/// A disturbed machine causes shorter delays without any queue.
+const TRANSIT_MAX: Duration = Duration::from_millis(20);
+
+/// So many bytes keep full lanes busy, in large batches. Any more only leave the processors' caches while they
+/// wait in the sockets, which makes each dearer. See `journal/a-window-for-full-lanes.md`.
+const FULL_LANES_LIMIT: u64 = 4 << 20;
+
+/// A window grows beyond that only while less than one part in so many of its bytes have queued.
+const QUEUED_ONE_IN: u64 = 16;
+
 /// A limit on bytes in flight. It grows while it is at least half used and answers meet the target
 /// latency, and shrinks while they miss it. A slow link or disk therefore gets a short queue,
 /// instead of a long one in which requests expire.
@@ -63,6 +74,15 @@ impl Window {
     /// Releases bytes without taking a latency sample.
     pub(crate) fn cancel(&mut self, bytes: u64) {
         self.in_flight = self.in_flight.checked_sub(bytes).expect("more bytes released than taken");
+    }
+
+    /// Notes how long a request that is about to be completed has spent on its way to a near node and back. A slow
+    /// disk or a long link adds nothing to that time, so they still get the large window that they need.
+    pub(crate) fn note_transit(&mut self, bytes: u64, transit: Duration) {
+        if transit > TRANSIT_MAX && self.limit >= FULL_LANES_LIMIT {
+            self.limit = FULL_LANES_LIMIT.max(self.limit - bytes);
+            self.recovery_bytes = self.recovery_bytes.max(QUEUED_ONE_IN * bytes);
+        }
     }
 
     /// Releases bytes whose answer took `took`, and adjusts the limit.

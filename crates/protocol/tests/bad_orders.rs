@@ -54,7 +54,7 @@ fn an_invalid_layout_is_refused() {
         ),
     ] {
         let mut node = node();
-        assert_eq!(refusal(&mut node, NodeInput::Layout(layout)), Some(why.into()));
+        assert_eq!(refusal(&mut node, NodeInput::Layout(layout.into())), Some(why.into()));
         assert_eq!(node.status(NOW), []);
     }
 }
@@ -62,7 +62,7 @@ fn an_invalid_layout_is_refused() {
 #[test]
 fn a_group_is_deleted_only_by_an_order_that_names_all_its_volumes() {
     let mut node = node();
-    assert_eq!(refusal(&mut node, NodeInput::Layout(with_volumes(&[VOLUME]))), None);
+    assert_eq!(refusal(&mut node, NodeInput::Layout(with_volumes(&[VOLUME]).into())), None);
 
     let too_old = NodeInput::DeleteGroup(GroupId(0), Vec::new());
     assert_eq!(refusal(&mut node, too_old), Some(OrderRefused::GroupNotEmpty(VOLUME.id)));

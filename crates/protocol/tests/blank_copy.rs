@@ -33,7 +33,7 @@ impl Pair {
         node.handle(now, Event::Connected(Peer::Witness(WITNESS)));
         witness.handle(now, Event::Connected(Peer::Node(NODE)));
         let layout = Layout { founded: true, ..layout() };
-        node.handle(now, Event::Local(NodeInput::Layout(layout)));
+        node.handle(now, Event::Local(NodeInput::Layout(layout.into())));
         Pair { now, node, witness, last_report: None }
     }
 

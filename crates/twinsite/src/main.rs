@@ -55,6 +55,8 @@ enum Command {
     Claim(twinsite_claim::Args),
     /// Claim a guest's disks for libvirt, which runs this as a hook.
     LibvirtHook(twinsite_claim::libvirt::Args),
+    /// Resume, start and resize libvirt's guests on this machine when their volumes allow it.
+    LibvirtKeeper(twinsite_claim::libvirt::keeper::Args),
     /// Show the web console, by way of an address on this machine.
     Console(twinsite_manager::relay::Args),
     /// Issue credentials for processes, operators and hosts, and make the cluster's authority.
@@ -148,6 +150,7 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Admin(command) => twinsite_cli::run(&cli.target, command),
         Command::Claim(args) => twinsite_claim::run(&args, cli.target.is_named()),
         Command::LibvirtHook(args) => twinsite_claim::libvirt::run(&args),
+        Command::LibvirtKeeper(args) => twinsite_claim::libvirt::keeper::run(&args),
         Command::Console(args) => twinsite_manager::relay::run(cli.target.client()?, &args),
         Command::Init(args) => twinsite_join::init::run(&args),
         Command::Join(args) => twinsite_join::join::run(&args),

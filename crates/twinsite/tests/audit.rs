@@ -116,6 +116,7 @@ scenarios! {
     fenced_writers_two_copies_tcp,
     fences_outlive_promotion_socket,
     fences_outlive_promotion_tcp,
+    paths_break_under_shared_writes,
     snapshots_outlive_each_site,
     soak_with_snapshots,
     soak,

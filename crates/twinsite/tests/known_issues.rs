@@ -1,5 +1,5 @@
-//! One test for each known issue of `docs/known-issues.md`, and for cases of the fault model in
-//! `docs/promises.md`. Each must show its bug.
+//! One test for each known issue of `docs/dev/known-issues.md`, and for cases of the fault model and of
+//! a group that stops on purpose. Each must show what its page says.
 //!
 //! A test runs a script of `checks/known-issues/`, which stages the bug on real processes, and exits
 //! with 1 if the bug showed, with 0 if it did not, and with 2 if it could not be staged. Known issues
@@ -67,8 +67,8 @@ macro_rules! expected_to_fail {
 
         #[test]
         fn a_page_names_every_test() {
-            let read = |name| std::fs::read_to_string(format!("{ROOT}/docs/{name}.md")).unwrap();
-            let pages = ["known-issues", "promises"].map(read).concat();
+            let read = |name| std::fs::read_to_string(format!("{ROOT}/docs/dev/{name}.md")).unwrap();
+            let pages = ["known-issues", "fault-model", "availability"].map(read).concat();
             for name in [$(stringify!($name)),*] {
                 assert!(pages.contains(&format!("`{name}`")), "{name} is not listed");
             }
@@ -89,12 +89,10 @@ expected_to_fail! {
     both_sites_dip_one_returns,
     site_returns_while_witness_down,
     survivor_loses_witness_then_site_returns,
-    no_hole_is_ignored,
     tombstones_are_never_dropped,
     one_cut_pair_keeps_a_site_out,
     shard_lost_in_a_rollback_fails_the_group,
     unseen_unplugging_keeps_the_lock,
-    gateway_reaches_every_volume,
     replugged_disk_is_fenced,
     lock_outlasts_a_guest_with_a_claimed_name,
     diverged_data_is_lost_with_its_disk,

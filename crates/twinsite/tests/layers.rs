@@ -9,7 +9,8 @@ use serde_json::Value;
 const LAYERS: [&str; 6] = ["protocol", "common", "io", "roles", "tools", "twinsite"];
 
 /// None of these has a socket, a file, a thread or a clock.
-const PURE: [&str; 13] = [
+const PURE: [&str; 14] = [
+    "blake3",
     "bytes",
     "indexmap",
     "lz4_flex",

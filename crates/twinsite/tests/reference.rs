@@ -1,5 +1,8 @@
 //! What a package installs beside the binary.
 
+#[path = "reference/documents.rs"]
+mod documents;
+
 use std::process::Command;
 
 const TWINSITE: &str = env!("CARGO_BIN_EXE_twinsite");

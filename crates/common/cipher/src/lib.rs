@@ -1,4 +1,4 @@
-//! The keys and ciphers of encryption at rest. `docs/encryption.md` says what they protect.
+//! The keys and ciphers of encryption at rest. `docs/security.md` says what they protect.
 //!
 //! | For | Algorithm | From |
 //! |---|---|---|

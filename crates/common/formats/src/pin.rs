@@ -36,7 +36,7 @@ fn pin_converted<T: Serialize + DeserializeOwned>(name: &str, conversions: &[Con
     {
         panic!(
             "what {RELEASE} stored as {name} would be misread: {change}.\nUndo the change, or list \
-             a `Conversion` for it. See docs/formats.md."
+             a `Conversion` for it. See docs/dev/formats.md."
         );
     }
     pin_bytes(name, &current);
@@ -73,7 +73,7 @@ fn pin_bytes(name: &str, current: &Schema) {
             panic!(
                 "{name} would not run beside version {version}: {change}.\nMark a new field \
                  `since_20`, or list a new variant at the end of an enum in `ADDITIONS`. See \
-                 docs/formats.md."
+                 docs/dev/formats.md."
             );
         }
     }
@@ -107,7 +107,7 @@ fn pin(name: &str, current: &Schema) {
         let (old, new) = (recorded.map(|it| it.types).unwrap_or_default(), &current.types);
         let changed = old.keys().chain(new.keys()).filter(|it| old.get(*it) != new.get(*it));
         panic!(
-            "the format of {name} has changed, in {:?}.\nIf that is meant, follow docs/formats.md, \
+            "the format of {name} has changed, in {:?}.\nIf that is meant, follow docs/dev/formats.md, \
              and record it with\n    scripts/pin-formats",
             BTreeSet::from_iter(changed),
         );

@@ -1,9 +1,11 @@
 //! The files by which a lab stages faults in a running process.
 
-use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,34 @@ struct Reading<T> {
     at: Option<Instant>,
     json: Vec<u8>,
     faults: T,
+    /// The file that was read, and its version. To ask that costs a fifth of reading it again.
+    source: Option<(File, FileVersion)>,
+}
+
+/// The time of the last change, and the number of names. A file that has been replaced has none.
+type FileVersion = (i64, i64, u64);
+
+fn version_of(file: &File) -> io::Result<FileVersion> {
+    file.metadata().map(|it| (it.ctime(), it.ctime_nsec(), it.nlink()))
+}
+
+impl<T> Reading<T> {
+    fn is_current(&self) -> bool {
+        self.source
+            .as_ref()
+            .is_some_and(|(file, read)| version_of(file).is_ok_and(|it| it == *read))
+    }
+
+    fn read(&mut self, path: &Path) -> io::Result<Vec<u8>> {
+        self.source = None;
+        let (mut file, mut json) = (File::open(path)?, Vec::new());
+        let version @ (changed, _, names) = version_of(&file)?;
+        file.read_to_end(&mut json)?;
+        // A file's times are coarse, so a change soon after another may not show in them.
+        let age = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().cast_signed() - changed;
+        self.source = (age > 1 && names > 0).then_some((file, version));
+        Ok(json)
+    }
 }
 
 impl<T: Default> FaultFile<T> {
@@ -73,7 +103,10 @@ impl<T: Default + DeserializeOwned> FaultFile<T> {
         let (mut latest, now) = (self.latest.lock().expect("no holder panics"), Instant::now());
         if latest.at.is_none_or(|at| now - at >= AGE_MAX) {
             latest.at = Some(now);
-            match std::fs::read(path) {
+            if latest.is_current() {
+                return ask(&latest.faults);
+            }
+            match latest.read(path) {
                 Ok(json) if json != latest.json => {
                     if let Ok(faults) = serde_json::from_slice(&json) {
                         (latest.json, latest.faults) = (json, faults);
@@ -109,4 +142,19 @@ fn a_file_is_in_force_once_it_is_whole_and_until_it_is_gone() {
     let hang = Some(r#"{"hang": true}"#);
     let steps = [hang, Some("{"), Some("{}"), hang, None, hang];
     assert_eq!(steps.map(hangs_after), [true, true, false, true, false, true]);
+}
+
+#[test]
+fn a_file_that_has_stood_for_long_is_followed_however_it_changes() {
+    let folder = tempfile::tempdir().unwrap();
+    let paths = ["rewritten", "replaced", "removed", "new"].map(|it| folder.path().join(it));
+    paths[..3].iter().for_each(|it| std::fs::write(it, r#"{"hang": true}"#).unwrap());
+    std::thread::sleep(Duration::from_secs(2));
+    let files = [0, 1, 2].map(|it| FaultFile::<DiskFaults>::new(Some(paths[it].clone())));
+    assert!(files.iter().all(|it| it.get().hang && it.latest.lock().unwrap().is_current()));
+    [0, 3].into_iter().for_each(|it| std::fs::write(&paths[it], "{}").unwrap());
+    std::fs::rename(&paths[3], &paths[1]).unwrap();
+    std::fs::remove_file(&paths[2]).unwrap();
+    std::thread::sleep(AGE_MAX);
+    assert!(files.iter().all(|it| !it.get().hang));
 }

@@ -137,7 +137,7 @@ pub struct GatewaySettings {
     pub nbd_tls: NbdTls,
     /// Serves every volume to every client, which saves `volume attach`. That gain was not
     /// measured. It is off because any client could then read and write any volume, so turn it on
-    /// only in a lab. See `journal/bugs/L9-detached-host-writes-on.md`.
+    /// only in a lab. It also needs `twinsite credential allow NAME --all-volumes`. See `journal/bugs/L9-detached-host-writes-on.md`.
     #[serde(default)]
     pub serve_unattached: bool,
     /// Lets a client write over TCP by a volume's plain name, with no `twinsite claim`. It is off because
@@ -195,6 +195,9 @@ pub enum NbdAddress<'a> {
     Tcp(&'a str),
     Unix(&'a Path),
 }
+
+/// It is set in the environment of a lab's processes.
+pub const LAB_VARIABLE: &str = "TWINSITE_LAB_PROCESS";
 
 /// In the environment of a lab's gateway, it has the address for NVMe/TCP.
 pub const LAB_NVME_VARIABLE: &str = "TWINSITE_LAB_NVME";
@@ -270,6 +273,10 @@ pub struct ManagerSettings {
     pub metrics: Option<SocketAddr>,
     /// A node that stays away this long is rebuilt elsewhere. Ten minutes if not given.
     pub repair_after_seconds: Option<u64>,
+    /// Lets every gateway reach every volume, unless `twinsite credential allow` has limited it. That saves
+    /// running the command for each. It is off because a thief with any gateway's credential could then
+    /// read everything, so turn it on only in a lab. See `journal/what-a-gateway-reaches.md`.
+    pub trust_gateways: Option<bool>,
     /// Lets a browser open the console, and a script call the API, with a token instead of a
     /// certificate. That gain was not measured. It is off because it is a second way in, without
     /// TLS. Turn it on if you want the console. Watching that every second took the manager from 8
@@ -286,6 +293,13 @@ pub struct ManagerSettings {
     pub joining: Option<Joining>,
     /// Every node of both sites, but for those that join.
     pub nodes: Vec<NodeEntry>,
+}
+
+impl ManagerSettings {
+    /// The choice of `trust_gateways`. A lab makes it by [`LAB_VARIABLE`], since older releases would refuse the key.
+    pub fn trusts_gateways(&self) -> bool {
+        self.trust_gateways.unwrap_or_else(|| std::env::var_os(LAB_VARIABLE).is_some())
+    }
 }
 
 /// What a manager needs in order to let machines join.

@@ -1,9 +1,12 @@
-//! The files that docs/deploying.md shows are valid, and each mistake in them is named.
+//! The files that the pages on installing show are valid, and each mistake in them is named.
 
 use serde::de::DeserializeOwned;
 use twinsite_settings::*;
 
-const PAGE: &str = include_str!("../../../../docs/deploying.md");
+const PAGE: &str = concat!(
+    include_str!("../../../../docs/deploying.md"),
+    include_str!("../../../../docs/dev/install-by-hand.md")
+);
 
 /// Loads the page's file for a role, after one replacement.
 fn edited<T: Check + DeserializeOwned>(role: &str, from: &str, to: &str) -> Result<T, String> {
@@ -68,8 +71,7 @@ fn nothing_plain_is_opened_to_the_network_by_accident() {
 
 #[test]
 fn the_settings_for_etcd_are_valid_as_shown() {
-    let page = include_str!("../../../../docs/catalog.md");
-    let (_, rest) = page.split_once("```toml\n").unwrap();
+    let (_, rest) = PAGE.split_once("```toml\n# etcd\n").unwrap();
     let etcd = format!("{}dir", rest.split_once("```").unwrap().0);
     let manager = |etcd: &str| edited::<ManagerSettings>("manager", "dir", etcd);
     assert_eq!(manager(&etcd).unwrap().etcd.unwrap().members.len(), 5);

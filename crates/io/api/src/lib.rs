@@ -10,6 +10,7 @@ pub mod advice;
 mod announcement;
 mod export_name;
 pub mod joining;
+mod keeper;
 mod leader;
 mod manager_time;
 mod name;
@@ -19,6 +20,7 @@ pub mod words;
 
 pub use announcement::{Announcement, AnnouncementAnswer, GuestEnding, GuestStep};
 pub use export_name::{BadExportName, ExportName};
+pub use keeper::{GuestTrouble, KeeperCall, KnownGuest, Obstacle, TroubledGuest, Verdict};
 pub use leader::LeaderState;
 pub use manager_time::{TIME_HEADER, manager_time};
 pub use name::{BadName, Name};

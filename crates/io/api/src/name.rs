@@ -10,7 +10,7 @@ const LEN_MAX: usize = 128;
     Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
 )]
 #[serde(try_from = "String")]
-pub struct Name(String);
+pub struct Name(#[schemars(regex(pattern = r"^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}$"))] String);
 
 /// The error for a string that is not a valid [`Name`].
 #[derive(Debug, thiserror::Error)]

@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::{Buf, BufMut};
 use rustls::{ClientConnection, StreamOwned};
 use socket2::{SockRef, TcpKeepalive};
-use twinsite_api::{Announcement, AnnouncementAnswer, ExportName, GuestStep};
+use twinsite_api::{Announcement, AnnouncementAnswer, ExportName, GuestStep, KeeperCall};
 use twinsite_identity::{Credential, Identity, Role, server_name};
 use twinsite_nbd::Terms;
 use twinsite_nbd::wire::{handshake_flag, magic, option, option_reply};
@@ -30,7 +30,8 @@ const MENTION_TIMEOUT: Duration = Duration::from_secs(2);
 #[error("the gateway requires TLS: give --certificates")]
 pub struct NeedsTls;
 
-const REPLY_MAX: usize = 8 << 10;
+/// A survey lists the disks of all the guests of a machine.
+const REPLY_MAX: usize = 16 << 20;
 
 pub struct Gateway<'a> {
     /// `HOST:PORT`, or a path with a slash in it.
@@ -99,6 +100,21 @@ impl Gateway<'_> {
             }
         };
         announce().with_context(|| format!("cannot claim them at {}", self.address))
+    }
+
+    /// Returns the JSON of the answer. A gateway of 0.4.1 has none.
+    pub fn call(&self, call: &KeeperCall, timeout: Duration) -> anyhow::Result<Option<Vec<u8>>> {
+        let ask = || {
+            let (kind, data) =
+                self.connect_within(timeout)?.ask(option::GUEST, &serde_json::to_vec(call)?)?;
+            match (kind, String::from_utf8_lossy(&data)) {
+                (option_reply::SERVER, _) => Ok(Some(data.get(4..).unwrap_or_default().into())),
+                (option_reply::TLS_REQUIRED, _) => bail!(NeedsTls),
+                (_, text) if text == Announcement::MALFORMED => Ok(None),
+                (_, text) => bail!("{text}"),
+            }
+        };
+        ask().with_context(|| format!("cannot ask the gateway at {}", self.address))
     }
 
     /// Fails unless a gateway answers there, and would talk to this client.

@@ -95,6 +95,11 @@ pub trait Backend {
         false
     }
 
+    /// The wait at which a request usually becomes overdue. One that does so sooner may fail half a second late.
+    fn deadline(&self) -> Duration {
+        OVERDUE_MIN
+    }
+
     /// A request has failed without being submitted, because it or an earlier one was overdue.
     fn refused(&mut self, _: RequestInfo) {}
 
@@ -187,6 +192,25 @@ impl<V> Export<V> {
             is_read_only: false,
         }
     }
+
+    pub(crate) fn without_volume(self) -> Export<()> {
+        let Export {
+            size,
+            alias_of,
+            allows_several_connections,
+            fences_late_writes,
+            is_read_only,
+            ..
+        } = self;
+        Export {
+            size,
+            volume: (),
+            alias_of,
+            allows_several_connections,
+            fences_late_writes,
+            is_read_only,
+        }
+    }
 }
 
 /// An earlier state of an export, which it offers as the context `qemu:dirty-bitmap:NAME`.
@@ -252,7 +276,7 @@ pub enum Command {
     Read { offset: u64, len: u64 },
     /// Answered by [`Answer::Written`].
     Write { offset: u64, data: Bytes },
-    /// Trim or write-zeroes, of up to 4 GiB. Answered by [`Answer::Written`].
+    /// Trim, or write-zeroes that may leave a hole, of up to 4 GiB. Answered by [`Answer::Written`].
     Zero { offset: u64, len: u64 },
     /// Block status, of up to 4 GiB. Answered by [`Answer::Map`].
     Map { offset: u64, len: u64 },
@@ -312,6 +336,8 @@ pub enum Failure {
     NoSpace(&'static str),
     /// `EOVERFLOW`
     TooLong(&'static str),
+    /// `ENOTSUP`, which only a request for fast zeroing may get.
+    NotFast(&'static str),
     /// `EPERM`
     ReadOnly,
 }

@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use twinsite_busy_poll::{Relayed, Rhythm, errands};
+use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::{GroupMessage, Message, ViewMessage};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -90,6 +91,7 @@ pub async fn drive<M: Machine, H: Environment<M>>(
         awaits_errand: false,
         is_in_view: false,
         ticks: Ticks::default(),
+        due_peers: Vec::new(),
         relayed: Relayed::default(),
         next_rejection_log: Instant(0),
         run_queue: RunQueue::of_this_thread(),
@@ -125,6 +127,8 @@ struct Driver<M: Machine, H> {
     /// Whether this turn has brought a message of a view.
     is_in_view: bool,
     ticks: Ticks,
+    /// It is empty between ticks, and is kept for its capacity.
+    due_peers: Vec<Peer>,
     relayed: Relayed,
     next_rejection_log: Instant,
     run_queue: RunQueue,
@@ -150,8 +154,12 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     fn poll_events(&mut self, cx: &mut Context<'_>) -> Result<bool, H::Error> {
         self.network.receive(cx, |arrival| self.events.push(event_of(arrival)));
         self.environment.poll_inputs(&mut self.machine, cx, &mut self.inputs)?;
-        let ticked = self.ticks.take_if_due();
+        let ticked = self.ticks.take_if_due(self.machine.rests_until());
         if ticked {
+            self.machine.due_heartbeats(clock::now(), &mut self.due_peers);
+            for peer in self.due_peers.drain(..) {
+                self.network.receive_hushed(peer, |arrival| self.events.push(event_of(arrival)));
+            }
             self.network.close_untrusted(|arrival| self.events.push(event_of(arrival)));
             self.environment.tick(&mut self.inputs);
             let receiving = self.network.receiving();
@@ -212,6 +220,7 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
             self.events[..],
             [Event::Message(_, Message::Group(_, GroupMessage::Request(..)))]
         );
+        self.machine.expect(&self.events);
         for event in self.events.drain(..) {
             if let Event::Message(_, message) = &event {
                 note_relayed(&mut self.relayed, message);
@@ -234,19 +243,20 @@ impl<M: Machine, H: Environment<M>> Driver<M, H> {
     }
 
     fn pass_to_network(&mut self) {
-        for effect in self.effects.drain(..) {
-            match effect {
+        for effect in &self.effects {
+            match *effect {
                 Effect::Dial(peer) => self.network.dial(peer),
                 Effect::StopDialling(peer) => self.network.stop_dialling(peer),
                 Effect::Hurry(peer, hurries) => self.network.hurry(peer, hurries),
                 Effect::Close(peer) => self.network.close(peer),
-                Effect::Send(peer, message) => {
-                    note_relayed(&mut self.relayed, &message);
-                    self.network.send(peer, &message);
+                Effect::Send(peer, ref message) => {
+                    note_relayed(&mut self.relayed, message);
+                    self.network.send(peer, message);
                 }
                 Effect::Local(_) => unreachable!("the outputs have been given"),
             }
         }
+        self.effects.clear();
     }
 
     fn log_rejections(&mut self, now: Instant) {

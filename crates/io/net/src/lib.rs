@@ -9,6 +9,7 @@
 //!
 //! - [`wire`] is the format: a hello, then frames.
 //! - `tls` encrypts a channel.
+//! - `hush` keeps routine heartbeats from waking a thread.
 //! - `open` dials, accepts, authenticates the peer, and pairs two channels into a connection.
 //! - `paths` keeps what rehearsals and lost packets show of the paths to other processes.
 //! - [`Network`] holds one lane's open connections, and a [`Port`] brings it those that are accepted.
@@ -21,6 +22,7 @@ pub mod clock;
 mod cuts;
 mod driver;
 mod error;
+mod hush;
 mod listen;
 mod network;
 mod open;
@@ -29,6 +31,7 @@ mod port;
 mod ready;
 mod revocations;
 mod run_queue;
+pub mod stamp;
 mod stream;
 mod threads;
 mod ticks;

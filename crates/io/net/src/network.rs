@@ -265,6 +265,18 @@ impl<P: Payload> Network<P> {
         self.slab.swap_with_threads();
     }
 
+    /// Delivers the messages of `peer` that [may wait](Payload::may_wait), and have woken nobody.
+    pub fn receive_hushed(&mut self, peer: Peer, mut deliver: impl FnMut(Arrival<P>)) {
+        let Some(connection) = self.connections.get_mut(&peer) else { return };
+        let waited = connection.heartbeat.fetch_hushed();
+        self.receive_from(peer, Channel::Heartbeat, READ_SHARE_MIN, &mut |mut arrival| {
+            if let Arrival::Message(_, message) = &mut arrival {
+                message.note_wait(waited);
+            }
+            deliver(arrival);
+        });
+    }
+
     /// Has the current runtime watch the sockets.
     pub(crate) fn move_here(&mut self) {
         for Connection { heartbeat, data, .. } in self.connections.values_mut() {
@@ -336,12 +348,15 @@ impl<P: Payload> Network<P> {
         let replacing = self.remove(peer);
         let compress = compress && !matches!(self.process.compression, Compression::Off);
         tracing::info!(?peer, replacing, compress, "connected");
-        let heartbeat = Stream::new(
+        let mut heartbeat = Stream::new(
             heartbeat,
             Channel::Heartbeat,
             false,
             self.ready.waker(peer, Channel::Heartbeat),
         );
+        if version >= Version::TAGGED {
+            heartbeat.hush();
+        }
         let data =
             Stream::new(data, Channel::Data, compress, self.ready.waker(peer, Channel::Data));
         let counted = (Instant::now(), Segments::default());
@@ -406,23 +421,31 @@ impl<P: Payload> Network<P> {
         let mut woken = take(&mut self.woken);
         self.ready.take(channel, &mut woken);
         let share = (READ_BUDGET / woken.len().max(1)).max(READ_SHARE_MIN);
+        woken.iter().for_each(|peer| self.receive_from(*peer, channel, share, deliver));
+        self.woken = woken;
+    }
+
+    fn receive_from(
+        &mut self,
+        peer: Peer,
+        channel: Channel,
+        share: usize,
+        deliver: &mut impl FnMut(Arrival<P>),
+    ) {
         let newest = self.endpoint.in_force.versions().newest;
-        for &peer in &woken {
-            let Some(connection) = self.connections.get_mut(&peer) else { continue };
-            let (site, stream) = (connection.site, connection.stream(channel));
-            match stream
-                .receive(share, site, newest, |message| deliver(Arrival::Message(peer, message)))
-            {
-                Ok(()) if stream.has_unsent() => self.unflushed.push(peer),
-                Ok(()) => {}
-                Err(error) => {
-                    log_loss(peer, &error);
-                    self.remove(peer);
-                    deliver(Arrival::Disconnected(peer));
-                }
+        let Some(connection) = self.connections.get_mut(&peer) else { return };
+        let (site, stream) = (connection.site, connection.stream(channel));
+        match stream
+            .receive(share, site, newest, |message| deliver(Arrival::Message(peer, message)))
+        {
+            Ok(()) if stream.has_unsent() => self.unflushed.push(peer),
+            Ok(()) => {}
+            Err(error) => {
+                log_loss(peer, &error);
+                self.remove(peer);
+                deliver(Arrival::Disconnected(peer));
             }
         }
-        self.woken = woken;
     }
 
     /// Removes the connection to `peer`, and returns whether there was one.

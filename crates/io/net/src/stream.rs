@@ -1,6 +1,7 @@
 //! One channel of an open connection.
 
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::ids::Site;
@@ -8,6 +9,7 @@ use twinsite_protocol::types::version::Version;
 use twinsite_protocol::wire::message::Channel;
 
 use crate::Error;
+use crate::hush::{Hush, LOUD};
 use crate::tls::Socket;
 use crate::wire::{Inbox, Outbox, Payload};
 
@@ -29,6 +31,7 @@ pub(crate) struct Stream {
     waker: Waker,
     inbox: Inbox,
     outbox: Outbox,
+    hush: Option<Hush>,
     /// Reported by the next [`Stream::receive`].
     send_failure: Option<Error>,
     /// The bytes sent since the last [survey](crate::Network::survey).
@@ -44,9 +47,21 @@ impl Stream {
             waker,
             inbox: Inbox::new(channel),
             outbox,
+            hush: None,
             send_failure: None,
             sent_bytes: 0,
         }
+    }
+
+    /// Lets messages that [may wait](Payload::may_wait) do so.
+    pub(crate) fn hush(&mut self) {
+        self.hush = Some(Hush::new(self.socket.tcp()));
+    }
+
+    /// Fetches the messages that wait, for the next [`Stream::receive`]. Returns how long the last has waited.
+    pub(crate) fn fetch_hushed(&mut self) -> Duration {
+        let is_hushed = self.hush.as_ref().is_some_and(Hush::is_on);
+        is_hushed.then(|| self.socket.read_unreported(2 * LOUD)).flatten().unwrap_or_default()
     }
 
     /// Reads up to `budget` bytes, and delivers the messages that they complete. `site`
@@ -76,7 +91,10 @@ impl Stream {
             }
             match self.socket.poll_read(&mut Context::from_waker(&self.waker), budget)? {
                 Poll::Ready(len) => budget -= len,
-                Poll::Pending => return Ok(()),
+                Poll::Pending => {
+                    let (tcp, may_hush) = (self.socket.tcp(), self.socket.expects_padding());
+                    return Ok(self.hush.iter_mut().try_for_each(|it| it.follow(tcp, may_hush))?);
+                }
             }
         }
         self.waker.wake_by_ref();
@@ -133,6 +151,7 @@ impl Stream {
         // Nothing may follow a message that was dropped.
         if self.send_failure.is_none() {
             self.outbox.push(message);
+            self.hush.iter_mut().for_each(|it| it.has_urgent |= !message.may_wait());
         }
     }
 
@@ -174,6 +193,12 @@ impl Stream {
         }
         self.outbox.advance(sealed);
         self.sent_bytes += sealed as u64;
+        if sealed > 0
+            && self.outbox.is_empty()
+            && self.hush.as_mut().is_some_and(|it| std::mem::take(&mut it.has_urgent))
+        {
+            self.socket.pad_to(LOUD)?;
+        }
         Ok(())
     }
 

@@ -17,9 +17,9 @@ pub(crate) struct Ticks {
 }
 
 impl Ticks {
-    pub(crate) fn take_if_due(&mut self) -> bool {
+    pub(crate) fn take_if_due(&mut self, rests_until: Instant) -> bool {
         let now = clock::now();
-        let is_due = now >= self.due;
+        let is_due = now >= self.due.max(rests_until);
         if is_due {
             self.due = now + TICK;
         }

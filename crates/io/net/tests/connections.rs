@@ -38,13 +38,25 @@ enum Toy {
     Data(u32, Bytes),
     Claim(Site),
     Of(Version),
+    /// A heartbeat that may wait, and how long it has.
+    Routine(Duration),
 }
 
 impl Payload for Toy {
     fn channel(&self) -> Channel {
         match self {
-            Toy::Heartbeat(_) => Channel::Heartbeat,
+            Toy::Heartbeat(_) | Toy::Routine(_) => Channel::Heartbeat,
             Toy::Data(..) | Toy::Claim(_) | Toy::Of(_) => Channel::Data,
+        }
+    }
+
+    fn may_wait(&self) -> bool {
+        matches!(self, Toy::Routine(_))
+    }
+
+    fn note_wait(&mut self, waited: Duration) {
+        if let Toy::Routine(it) = self {
+            *it = waited;
         }
     }
 
@@ -140,6 +152,41 @@ async fn connected_pair(cuts_file: Option<PathBuf>) -> (End, End) {
     assert_eq!(dialler.next().await, Arrival::Connected(ACCEPTOR));
     assert_eq!(acceptor.next().await, Arrival::Connected(DIALLER));
     (dialler, acceptor)
+}
+
+#[tokio::test]
+async fn a_peer_that_closes_each_connection_at_once_is_dialled_only_once_a_second() {
+    let (mut acceptor, address) = End::acceptor(None).await;
+    let mut dialler = End::dialler(&address);
+    // Each end closes whatever opens, as a node with a hung disk does.
+    let rebuff = async |end: &mut End| {
+        let peer = loop {
+            if let Arrival::Connected(peer) = end.next().await {
+                break peer;
+            }
+        };
+        end.network.close(peer);
+    };
+    let accept = async {
+        loop {
+            rebuff(&mut acceptor).await;
+        }
+    };
+    let dial = async {
+        let mut last = tokio::time::Instant::now();
+        for _ in 0..30 {
+            rebuff(&mut dialler).await;
+            let gap = std::mem::replace(&mut last, tokio::time::Instant::now()).elapsed();
+            if gap > Duration::from_millis(800) {
+                return;
+            }
+        }
+        panic!("it has never backed off");
+    };
+    tokio::select! {
+        () = dial => {}
+        () = accept => {}
+    }
 }
 
 #[tokio::test]
@@ -313,6 +360,37 @@ async fn a_heartbeat_overtakes_queued_data() {
     assert!(
         acceptor.next_beside(&mut dialler).await == Arrival::Message(DIALLER, Toy::Heartbeat(7))
     );
+}
+
+#[tokio::test]
+async fn a_routine_heartbeat_waits_until_it_is_fetched_or_an_urgent_one_follows() {
+    const WAIT: Duration = Duration::from_millis(200);
+    let (mut dialler, mut acceptor) = connected_pair(None).await;
+    let [routine, urgent] = [Toy::Routine(Duration::ZERO), Toy::Heartbeat(1)];
+    let mut send = |message: &Toy| {
+        dialler.network.send(ACCEPTOR, message);
+        dialler.network.flush();
+    };
+    send(&urgent);
+    assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, urgent.clone()));
+    // The kernel begins to stamp packets a little after it has been asked to.
+    assert!(timeout(WAIT, acceptor.next()).await.is_err());
+
+    send(&routine);
+    assert!(timeout(WAIT, acceptor.next()).await.is_err());
+    let mut fetched = Vec::new();
+    acceptor.network.receive_hushed(DIALLER, |it| fetched.push(it));
+    assert!(
+        matches!(fetched[..], [Arrival::Message(_, Toy::Routine(it))] if it >= WAIT / 2),
+        "{fetched:?}"
+    );
+
+    for message in [&routine, &urgent] {
+        send(message);
+    }
+    for message in [routine, urgent] {
+        assert_eq!(acceptor.next().await, Arrival::Message(DIALLER, message));
+    }
 }
 
 #[tokio::test]

@@ -37,6 +37,8 @@ impl Machine for Player {
         }
     }
 
+    fn due_heartbeats(&self, _: Instant, _: &mut Vec<Peer>) {}
+
     fn poll(&mut self, _now: Instant, effects: &mut Vec<Effect<Instant>>) {
         effects.append(&mut self.effects);
     }

@@ -170,7 +170,9 @@ impl Checkpoint {
 
 impl Saved {
     fn encode(&self) -> Vec<u8> {
-        let mut encoded = codec::to_vec(self);
+        // The state is most of it, and may hold megabytes of writes that have yet to be committed.
+        let mut encoded = Vec::with_capacity(self.state.len() + self.state.len() / 4);
+        codec::append(self, &mut encoded);
         encoded.extend(checksum::of_bytes(self.format.0.into(), &encoded).to_le_bytes());
         encoded
     }

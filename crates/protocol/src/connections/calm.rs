@@ -160,7 +160,7 @@ impl Connections {
     /// Keeps the heartbeats going until each call with true has been matched by one with false. A connection
     /// that nobody attends is also dialled at leisure.
     pub(crate) fn attend(&mut self, now: Instant, peer: Peer, attends: bool) {
-        let state = self.peers.entry(peer).or_default();
+        let state = self.peers.get_or_default(peer);
         let before = state.attendants;
         state.attendants = before.strict_add_signed(if attends { 1 } else { -1 });
         if before.min(state.attendants) == 0 {
@@ -172,7 +172,7 @@ impl Connections {
     }
 
     /// To be called before each use of a connection that may be quiet, and at each tick while a reply is
-    /// awaited. Returns [`Connections::is_current`].
+    /// awaited. Returns whether as much is known of the peer as if the connection had never been quiet.
     pub(crate) fn rouse(&mut self, now: Instant, peer: Peer) -> bool {
         let Some(state) = self.peers.get_mut(&peer) else { return false };
         let Some(connection) = &state.connection else { return false };
@@ -182,11 +182,6 @@ impl Connections {
             state.ask(now, peer, &mut self.outgoing);
         }
         is_current
-    }
-
-    /// Whether as much is known of the peer as if the connection had never been quiet.
-    pub(crate) fn is_current(&self, now: Instant, peer: Peer) -> bool {
-        self.connection(peer).is_some_and(|it| it.is_current(now))
     }
 
     /// Whether a connection has become current again since the last call.
@@ -251,12 +246,12 @@ impl Connections {
         let period = (TRIAL_SPAN * quiet).clamp(TRIAL_PERIOD_MIN, TRIAL_PERIOD_MAX);
         // Connections that were opened together would otherwise be tried together.
         let mut trials = 1 + (HEARTBEAT_PERIOD * quiet).div_duration_f32(period) as u32;
-        for (peer, state) in &mut self.peers {
+        for (peer, state) in self.peers.iter_mut() {
             state.review_quiet(now);
             let Some(connection) = &mut state.connection else { continue };
-            connection.note_round();
+            let is_light = connection.note_round();
             if !connection.calm.is_quiet {
-                state.heartbeat_on(Channel::Heartbeat, false, now, *peer, &mut self.outgoing);
+                state.round_heartbeat(is_light, now, *peer, &mut self.outgoing);
                 continue;
             }
             let period = match (state.dialling, peer) {

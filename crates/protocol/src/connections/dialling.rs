@@ -25,7 +25,7 @@ impl Connections {
 
     /// The same for a user that does not attend it.
     pub(crate) fn dial_calmly(&mut self, now: Instant, peer: Peer) {
-        let state = self.peers.entry(peer).or_default();
+        let state = self.peers.get_or_default(peer);
         state.dialling = match state.dialling {
             Dialling::For(users) => Dialling::For(users + 1),
             Dialling::Until(_) => Dialling::For(1),
@@ -39,7 +39,7 @@ impl Connections {
     }
 
     pub(crate) fn release_calmly(&mut self, now: Instant, peer: Peer) {
-        let dialling = &mut self.peers.entry(peer).or_default().dialling;
+        let dialling = &mut self.peers.get_or_default(peer).dialling;
         *dialling = match *dialling {
             Dialling::For(1) => Dialling::Until(now + LINGER),
             Dialling::For(users) => Dialling::For(users - 1),
@@ -51,8 +51,9 @@ impl Connections {
     /// records leases that may still be running.
     pub(super) fn close_unused(&mut self, now: Instant) {
         let is_due = |state: &PeerState| matches!(state.dialling, Dialling::Until(at) if at <= now);
-        while let Some((&peer, state)) = self.peers.iter_mut().find(|(_, it)| is_due(it)) {
-            state.dialling = Dialling::No;
+        let due = self.peers.iter().filter(|(_, it)| is_due(it));
+        for peer in Vec::from_iter(due.map(|(peer, _)| *peer)) {
+            self.peers.get_or_default(peer).dialling = Dialling::No;
             self.drop_connection(peer);
             self.outgoing.extend([Outgoing::StopDialling(peer), Outgoing::Close(peer)]);
         }

@@ -8,10 +8,10 @@
 //! a busy connection it takes only the data channel, where it shares a packet and a system call. If
 //! that channel is stuck, the next round repeats the check.
 //!
-//! A process sends heartbeats to all its peers in one round. It starts a round early if it receives
-//! a heartbeat of another's round when its own is nearly due. Processes thus synchronise their rounds, and an
-//! idle one wakes for a few batches of heartbeats instead of for each. That moves the phase, and hardly the
-//! rate: see [`Rounds`].
+//! A process sends heartbeats to all its peers in one round, and its lanes have their rounds together. On a
+//! connection that is well and carries little, a round's heartbeat is **routine**: it may lie unread until just
+//! before the receiver's own round, which is when it would be echoed anyway. Once an echo is late it is looked for at
+//! every tick, so a silence is noticed no later. See `journal/fewer-wake-ups.md`.
 
 use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
@@ -27,12 +27,11 @@ use crate::wire::message::{Channel, Message};
 
 pub(super) const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
-/// How early a round may start. With less than half a period, two sets of processes could stay out
-/// of phase.
-const ROUND_EARLY_MAX: Duration = Duration::from_millis(50);
+/// A tick may come so long after its driver has asked which heartbeats are due.
+const TICK_LAG: Duration = Duration::from_millis(2);
 
-/// The rounds may gain one part in so many of the time that passes.
-const GAIN_ONE_IN: u32 = 50;
+/// A round's heartbeat is routine only if no more messages than this have crossed since the last round.
+const LIGHT_MESSAGES: u64 = 32;
 
 /// A connection is busy if it has sent so many messages between the last two rounds. It then has
 /// something to send in most turns.
@@ -41,29 +40,6 @@ pub(super) const BUSY_MESSAGES: u64 = 500;
 /// An echo older than this is late. Without loss, one returns within two periods and a round trip.
 pub(super) const ECHO_LATE: Duration = Duration::from_millis(250);
 
-/// When the rounds of heartbeats are due.
-pub(super) struct Rounds {
-    pub(super) next: Instant,
-    /// By this time all that the early rounds have gained will have been earned.
-    earned_at: Instant,
-}
-
-impl Rounds {
-    pub(super) fn new(now: Instant) -> Rounds {
-        Rounds { next: now, earned_at: now }
-    }
-
-    /// Whether the next round may begin now. Without a limit, early rounds would set one another off.
-    fn take_early_start(&mut self, now: Instant) -> bool {
-        let earned_at = self.earned_at.max(now) + self.next.since(now) * GAIN_ONE_IN;
-        let is_allowed = earned_at <= now + ROUND_EARLY_MAX * GAIN_ONE_IN;
-        if is_allowed {
-            self.earned_at = earned_at;
-        }
-        is_allowed
-    }
-}
-
 impl Connections {
     /// `calm` is given for a calm heartbeat, and says whether that asks.
     pub(super) fn handle_heartbeat(
@@ -71,22 +47,18 @@ impl Connections {
         now: Instant,
         peer: Peer,
         heartbeat: Heartbeat,
-        channel: Channel,
         calm: Option<bool>,
     ) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         let Some(connection) = &mut state.connection else { return };
-        connection.inbound_queue.note(now, heartbeat.clock, now);
+        let arrived = now.before(Duration::from_micros(heartbeat.waited_micros.into()));
+        connection.inbound_queue.note(now, heartbeat.clock, arrived);
         // A newer heartbeat has already arrived on the other channel.
         if connection.peer_clock.is_some_and(|(latest, _)| heartbeat.clock < latest) {
             return;
         }
         let is_new_check = heartbeat.check > connection.checks.received;
         let is_urgent = connection.peer_clock.is_none() || is_new_check || calm == Some(true);
-        let is_of_round = channel == Channel::Heartbeat
-            && !is_urgent
-            && !connection.calm.is_quiet
-            && heartbeat.check_echo <= connection.checks.passed;
         if is_new_check {
             state.runs.note_check(now);
         }
@@ -94,10 +66,10 @@ impl Connections {
         // link is cut in the other direction alone.
         if heartbeat.echo > Some(connection.echoed) || (heartbeat.echo.is_some() && !connection.up)
         {
-            state.last_heard = now;
+            state.last_heard = state.last_heard.max(arrived);
         }
-        connection.handle_heartbeat(now, heartbeat);
-        self.has_new_answer |= connection.hear_calm(now, &heartbeat, calm.is_some());
+        connection.handle_heartbeat(now, arrived, heartbeat);
+        self.has_new_answer |= connection.hear_calm(arrived, &heartbeat, calm.is_some());
         let checks = &mut connection.checks;
         let newly_passed = (Excluded(checks.woken), Included(checks.passed));
         self.woken.extend(self.awaiting_echo.extract_if(newly_passed, |_, _| true).map(|it| it.1));
@@ -109,10 +81,7 @@ impl Connections {
         }
         state.peer_verdict = heartbeat.verdict;
         state.peer_plea = heartbeat.plea.min(PATIENCE_MAX);
-        let is_urgent = state.review_quiet(now) || is_urgent;
-        if is_of_round && !is_urgent && self.rounds.take_early_start(now) {
-            self.heartbeat_round(now);
-        } else if is_urgent {
+        if state.review_quiet(now) || is_urgent {
             state.extra_heartbeat(false, now, peer, &mut self.outgoing);
         }
         if heartbeat.echo.is_some() {
@@ -121,9 +90,26 @@ impl Connections {
     }
 
     pub(super) fn heartbeat_round(&mut self, now: Instant) {
-        self.rounds.next = now + HEARTBEAT_PERIOD;
+        let periods = now.since(self.next_round).as_micros() / HEARTBEAT_PERIOD.as_micros();
+        self.next_round.0 += ((periods + 1) * HEARTBEAT_PERIOD.as_micros()) as u64;
         self.begin_dated_check();
         self.beat_or_ask(now);
+    }
+
+    /// Those that have the same clock and `seed` have their rounds together.
+    pub(crate) fn choose_phase(&mut self, seed: u64) {
+        let period = HEARTBEAT_PERIOD.as_micros() as u64;
+        self.next_round.0 = self.next_round.0 / period * period + seed % period;
+    }
+
+    /// See [`Machine::due_heartbeats`](crate::Machine::due_heartbeats).
+    pub(crate) fn due_heartbeats(&self, now: Instant, peers: &mut Vec<Peer>) {
+        let tick = now + TICK_LAG;
+        let is_due = |it: &Connection| {
+            it.awaits_echo() && tick >= self.next_round || it.is_silent_for(tick, ECHO_LATE)
+        };
+        let due = self.peers.iter().filter(|(_, it)| it.connection.as_ref().is_some_and(is_due));
+        peers.extend(due.map(|(peer, _)| *peer));
     }
 
     /// A lower bound on the peer's clock: its latest reading.
@@ -134,8 +120,8 @@ impl Connections {
 
     /// An estimate of the peer's clock. It is behind by the one-way delay of a heartbeat.
     pub(crate) fn estimate_peer_clock(&self, now: Instant, peer: Peer) -> Option<Instant> {
-        let (clock, arrived) = self.connection(peer)?.peer_clock?;
-        Some(clock + now.since(arrived))
+        let connection = self.connection(peer)?;
+        Some(connection.peer_clock?.0 + now.since(connection.clock_arrived))
     }
 
     /// The same for the connected node with the lowest number.
@@ -149,13 +135,42 @@ impl Connections {
 }
 
 impl Connection {
-    pub(super) fn note_round(&mut self) {
-        let since = self.sent - std::mem::replace(&mut self.sent_by_round, self.sent);
-        self.is_busy = since >= BUSY_MESSAGES;
+    /// Returns whether it has carried little since the last round.
+    pub(super) fn note_round(&mut self) -> bool {
+        let (sent, received) = std::mem::replace(&mut self.by_round, (self.sent, self.received));
+        self.is_busy = self.sent - sent >= BUSY_MESSAGES;
+        (self.sent - sent) + (self.received - received) <= LIGHT_MESSAGES
     }
 }
 
 impl PeerState {
+    pub(super) fn round_heartbeat(
+        &mut self,
+        is_light: bool,
+        now: Instant,
+        peer: Peer,
+        outgoing: &mut Vec<Outgoing>,
+    ) {
+        let is_well = |it: &Connection| {
+            it.up
+                && it.checks.wanted <= it.checks.passed
+                && it.announced <= it.received
+                && !it.is_silent_for(now, ECHO_LATE)
+        };
+        let is_routine = is_light
+            && self.connection.as_ref().is_some_and(is_well)
+            && self.own_plea.is_zero()
+            && !self.pace.wants_padding();
+        self.heartbeat_on(Channel::Heartbeat, false, now, peer, outgoing);
+        if let Some(Outgoing::Send(
+            _,
+            Message::Heartbeat(heartbeat) | Message::CalmHeartbeat { heartbeat, asks: false, .. },
+        )) = outgoing.last_mut()
+        {
+            heartbeat.may_wait = is_routine;
+        }
+    }
+
     /// Sends a heartbeat between two rounds.
     pub(super) fn extra_heartbeat(
         &mut self,
@@ -188,11 +203,11 @@ impl PeerState {
             connection.sent += 1;
             outgoing.push(Outgoing::Send(peer, Message::Padding(padding(now))));
         }
-        if let Some((_, arrived)) = connection.peer_clock {
-            self.granted_until = self.granted_until.max(arrived + with_drift(LEASE));
+        if let Some((_, read)) = connection.peer_clock {
+            self.granted_until = self.granted_until.max(read + with_drift(LEASE));
         }
         let echo = connection.peer_clock.map(|(clock, _)| clock);
-        let echo_held = connection.peer_clock.map_or(Duration::ZERO, |(_, at)| now.since(at));
+        let echo_held = echo.map_or(Duration::ZERO, |_| now.since(connection.clock_arrived));
         connection.checks.sent = connection.checks.wanted;
         let heartbeat = Heartbeat {
             clock: now,
@@ -207,6 +222,8 @@ impl PeerState {
             follows_pause: self.follows_pause,
             verdict: own_verdict(&self.pace, now),
             wants_padding: self.pace.wants_padding() && connection.received >= connection.announced,
+            may_wait: false,
+            waited_micros: 0,
         };
         let is_late = connection.is_silent_for(now, ECHO_LATE);
         let channels = [Channel::Heartbeat, Channel::Data].into_iter();

@@ -74,7 +74,7 @@ impl Connections {
             return;
         }
         let check = self.begin_check();
-        for (peer, state) in &mut self.peers {
+        for (peer, state) in self.peers.iter_mut() {
             let Some(connection) = &mut state.connection else { continue };
             if !matches!(peer, Peer::Gateway(_)) {
                 connection.checks.wanted = check;

@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::dialling::LINGER;
-use self::heartbeats::{ECHO_LATE, Rounds};
+use self::heartbeats::ECHO_LATE;
 use self::path_test::{PADDING_LEN, PING_VALID, bytes_of, own_verdict};
 use self::peer::{Connection, PeerState};
 use self::rest::Rest;
@@ -39,6 +39,7 @@ use crate::machine::Rejection;
 use crate::types::ids::{GroupId, Peer};
 use crate::types::time::Instant;
 use crate::types::validate::{Invalid, Validate};
+use crate::util::sorted_map::SortedMap;
 use crate::wire::heartbeat::LeaseCheck;
 use crate::wire::message::{Channel, GroupMessage, Message};
 use crate::{Effect, Event};
@@ -72,10 +73,10 @@ enum Outgoing {
 
 /// A process's connections to all its peers.
 pub(crate) struct Connections {
-    peers: BTreeMap<Peer, PeerState>,
+    peers: SortedMap<Peer, PeerState>,
     started: Instant,
     last_tick: Instant,
-    rounds: Rounds,
+    next_round: Instant,
     rest: Rest,
     last_check: LeaseCheck,
     /// The groups that wait for a check. An echo wakes only those whose check it answers.
@@ -103,10 +104,10 @@ pub(crate) struct Connections {
 impl Connections {
     pub(crate) fn new(now: Instant) -> Connections {
         Connections {
-            peers: BTreeMap::new(),
+            peers: SortedMap::default(),
             started: now,
             last_tick: now,
-            rounds: Rounds::new(now),
+            next_round: now,
             rest: Rest::default(),
             last_check: LeaseCheck(0),
             awaiting_echo: BTreeMap::new(),
@@ -135,29 +136,16 @@ impl Connections {
             Event::Disconnected(peer) => self.drop_connection(peer),
             Event::Message(
                 peer,
-                ref message @ (Message::Heartbeat(heartbeat)
-                | Message::RedundantHeartbeat(heartbeat)),
+                Message::Heartbeat(heartbeat) | Message::RedundantHeartbeat(heartbeat),
             ) => {
-                self.handle_heartbeat(now, peer, heartbeat, message.channel(), None);
+                self.handle_heartbeat(now, peer, heartbeat, None);
             }
-            Event::Message(peer, Message::CalmHeartbeat { heartbeat, asks, channel }) => {
-                self.handle_heartbeat(now, peer, heartbeat, channel, Some(asks));
+            Event::Message(peer, Message::CalmHeartbeat { heartbeat, asks, .. }) => {
+                self.handle_heartbeat(now, peer, heartbeat, Some(asks));
             }
             Event::Message(peer, Message::Group(group, message)) => {
-                let state = self.peers.get_mut(&peer)?;
-                let connection = state.connection.as_mut()?;
-                connection.count_message();
-                if let Err(invalid) = message.validate_from(peer) {
-                    self.reject(peer, group, invalid);
-                    return None;
-                }
-                let counted = std::mem::take(&mut connection.partly_received);
-                state.pace.note_arrival(bytes_of(&message).saturating_sub(counted));
-                // The peer sends messages only once it has heard us.
-                if !connection.up {
-                    self.mark_up(peer);
-                }
-                return Some(Heard::Group(peer, group, message));
+                let is_heard = self.hear(peer, group, &message);
+                return is_heard.then(|| Heard::Group(peer, group, message));
             }
             Event::Message(peer, Message::Padding(padding)) => {
                 let state = self.peers.get_mut(&peer)?;
@@ -197,9 +185,29 @@ impl Connections {
         None
     }
 
+    /// Counts a message about a group, and says whether the machine is to handle it. The caller must
+    /// [notice a pause](Connections::notice_pause) first, and then handle the changes.
+    pub(crate) fn hear(&mut self, peer: Peer, group: GroupId, message: &GroupMessage) -> bool {
+        let Some(state) = self.peers.get_mut(&peer) else { return false };
+        let Some(connection) = &mut state.connection else { return false };
+        connection.count_message();
+        if let Err(invalid) = message.validate_from(peer) {
+            self.reject(peer, group, invalid);
+            return false;
+        }
+        let counted = std::mem::take(&mut connection.partly_received);
+        state.pace.note_arrival(bytes_of(message).saturating_sub(counted));
+        // The peer sends messages only once it has heard us.
+        if !connection.up {
+            self.mark_up(peer);
+        }
+        true
+    }
+
+    #[inline]
     pub(crate) fn notice_pause(&mut self, now: Instant) {
         self.rest.end(now);
-        if now.since(self.last_tick) > PAUSE_THRESHOLD {
+        if now > self.last_tick + PAUSE_THRESHOLD {
             self.starvation.note_gap(now, self.unplanned_gap(now));
             // Its only heartbeats before the next pause may go out before the tick.
             let plea = self.starvation.plea();
@@ -208,6 +216,10 @@ impl Connections {
             self.awake_since = now;
             self.last_tick = now;
         }
+    }
+
+    pub(crate) fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
     }
 
     pub(crate) fn take_changes(&mut self) -> Vec<Change> {
@@ -256,16 +268,25 @@ impl Connections {
 
     /// Sends a message if the peer is up, and drops it otherwise. The caller must resend what
     /// matters after [`Change::Up`].
+    #[inline]
     pub(crate) fn send(&mut self, peer: Peer, group: GroupId, message: GroupMessage) {
-        if let Err(invalid) = message.validate() {
-            self.rejections.insert(peer, Rejection::Unsent(group, invalid));
-        } else if let Some(connection) = self.connection_mut(peer).filter(|it| it.up) {
-            connection.sent += 1;
-            if !matches!(message, GroupMessage::Request(..) | GroupMessage::Reply(..)) {
-                connection.calm.must_deliver = connection.sent;
-            }
+        if self.count_sent(peer, group, &message) {
             self.outgoing.push(Outgoing::Send(peer, Message::Group(group, message)));
         }
+    }
+
+    /// Says whether the message can be sent.
+    fn count_sent(&mut self, peer: Peer, group: GroupId, message: &GroupMessage) -> bool {
+        if let Err(invalid) = message.validate() {
+            self.rejections.insert(peer, Rejection::Unsent(group, invalid));
+            return false;
+        }
+        let Some(connection) = self.connection_mut(peer).filter(|it| it.up) else { return false };
+        connection.sent += 1;
+        if !matches!(message, GroupMessage::Request(..) | GroupMessage::Reply(..)) {
+            connection.calm.must_deliver = connection.sent;
+        }
+        true
     }
 
     pub(crate) fn is_up(&self, peer: Peer) -> bool {
@@ -321,7 +342,7 @@ impl Connections {
         if self.withdrawn {
             return self.outgoing.push(Outgoing::Close(peer));
         }
-        let state = self.peers.entry(peer).or_default();
+        let state = self.peers.get_or_default(peer);
         state.connection = Some(Connection { echoed: now, ..Connection::default() });
         state.may_be_calm = self.may_be_calm;
         state.heartbeat_on(Channel::Heartbeat, false, now, peer, &mut self.outgoing);
@@ -366,7 +387,7 @@ impl Connections {
         self.newly_late.clear();
         self.woken.extend(std::mem::take(&mut self.awaiting_echo).into_values());
         let plea = self.starvation.plea();
-        for (peer, state) in &mut self.peers {
+        for (peer, state) in self.peers.iter_mut() {
             state.own_plea = plea;
             state.pace.tick(now, span, state.connection.as_ref().map(|it| it.received));
             if state.connection.as_ref().is_some_and(|it| it.has_stalled(now)) {
@@ -391,7 +412,7 @@ impl Connections {
         self.close_unused(now);
         let patience = self.starvation.patience();
         self.close_where(|state, it| it.has_failed(now, patience.max(state.peer_plea)));
-        if now >= self.rounds.next {
+        if now >= self.next_round {
             self.heartbeat_round(now);
         }
     }

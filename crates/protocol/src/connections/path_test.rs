@@ -89,7 +89,7 @@ impl Connections {
     /// The bytes that have arrived from all the lanes of each node.
     pub(crate) fn arrived_by_node(&self) -> BTreeMap<NodeId, u64> {
         let mut arrived = BTreeMap::new();
-        for (peer, state) in &self.peers {
+        for (peer, state) in self.peers.iter() {
             if let Peer::Node(lane) = peer {
                 *arrived.entry(lane.disk()).or_default() += state.pace.arrived();
             }
@@ -99,7 +99,7 @@ impl Connections {
 
     /// Takes in what has `arrived` from each node at this node's `others` lanes.
     pub(crate) fn hear_other_lanes(&mut self, others: u64, arrived: impl Fn(NodeId) -> u64) {
-        for (peer, state) in &mut self.peers {
+        for (peer, state) in self.peers.iter_mut() {
             if let Peer::Node(lane) = peer {
                 state.pace.hear_other_lanes(others, || arrived(lane.disk()));
             }

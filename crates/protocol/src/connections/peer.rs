@@ -29,8 +29,9 @@ const CHECKS_SPANS_MAX: usize = 8;
 pub(super) struct Connection {
     pub(super) up: bool,
     pub(super) calm: Calm,
-    /// The peer's latest reading of its clock, and when it reached us.
+    /// The peer's latest reading of its clock, and when we read it. It may have arrived earlier.
     pub(super) peer_clock: Option<(Instant, Instant)>,
+    pub(super) clock_arrived: Instant,
     /// The latest reading of our clock that the peer has echoed. It starts as the time at which the
     /// connection opened.
     pub(super) echoed: Instant,
@@ -42,8 +43,8 @@ pub(super) struct Connection {
     pub(super) dated: Option<DatedChecks>,
     pub(super) round_trip: Option<Duration>,
     pub(super) sent: u64,
-    /// What `sent` was at the last round of heartbeats, and whether it had grown fast.
-    pub(super) sent_by_round: u64,
+    /// What `sent` and `received` were at the last round of heartbeats, and whether the first had grown fast.
+    pub(super) by_round: (u64, u64),
     pub(super) is_busy: bool,
     pub(super) barrier: u64,
     pub(super) received: u64,
@@ -94,8 +95,13 @@ impl Connection {
         is_due
     }
 
-    pub(super) fn handle_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) {
-        self.peer_clock = Some((heartbeat.clock, now));
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        heartbeat: Heartbeat,
+    ) {
+        (self.peer_clock, self.clock_arrived) = (Some((heartbeat.clock, now)), arrived);
         self.checks.received = self.checks.received.max(heartbeat.check);
         let check = heartbeat.check_echo.min(self.checks.sent);
         self.checks.unanswered.retain(|it| *it > check);
@@ -113,7 +119,7 @@ impl Connection {
         self.echoed = self.echoed.max(echo);
         // Over a longer time, the clocks' drift would show.
         if heartbeat.echo_held <= ECHO_LATE || self.round_trip.is_none() {
-            self.round_trip = Some(now.since(echo).saturating_sub(heartbeat.echo_held));
+            self.round_trip = Some(arrived.since(echo).saturating_sub(heartbeat.echo_held));
         }
         if heartbeat.barrier <= self.received {
             self.lease_until = self.lease_until.max(echo + LEASE);

@@ -25,7 +25,7 @@ impl Rest {
 impl Connections {
     /// Rests until `deadline`, or for as long as the connections allow.
     pub(crate) fn rest(&mut self, deadline: Instant) {
-        let longest = deadline.min(self.rounds.next).min(self.last_tick + HEARTBEAT_PERIOD + TICK);
+        let longest = deadline.min(self.next_round).min(self.last_tick + HEARTBEAT_PERIOD + TICK);
         let until = self.peers.values().map(PeerState::is_calm_until).fold(longest, Instant::min);
         self.rest.planned = Some(until).filter(|until| *until > self.rest.ended);
     }

@@ -3,7 +3,7 @@ use super::*;
 use crate::types::extent::{BLOCK, Content, Piece};
 use crate::types::ids::{Incarnation, NodeId, VolumeId};
 use crate::types::resync::{Attempt, ChunkId};
-use crate::types::time::TICK;
+use crate::types::time::{LEASE, TICK};
 use crate::wire::heartbeat::{Heartbeat, PathVerdict};
 use crate::wire::message::{Channel, ResyncMessage};
 
@@ -22,6 +22,8 @@ fn heartbeat(now: Instant, sent: u64) -> Heartbeat {
         verdict: PathVerdict::default(),
         wants_padding: false,
         received: 0,
+        may_wait: false,
+        waited_micros: 0,
     }
 }
 
@@ -174,6 +176,8 @@ fn a_busy_connection_sends_checks_with_its_data_and_each_round_repeats_them() {
         (0..messages).for_each(|_| connections.send(peer, GroupId(0), GroupMessage::Probe));
         now = now + Duration::from_millis(100);
         connections.handle::<()>(now, Event::Message(peer, Message::Heartbeat(heartbeat(now, 0))));
+        sent(connections);
+        connections.handle::<()>(now, Event::Tick);
         assert_eq!(sent(connections), [(Channel::Heartbeat, check)]);
         check = connections.begin_check();
         connections.send_check(now, peer, check);
@@ -212,8 +216,58 @@ fn a_rest_lasts_until_the_next_round_is_no_late_tick_and_is_refused_once_echoes_
         let next = connections.rests_until().max(now + TICK) + TICK / 5;
         next.since(std::mem::replace(&mut now, next)).as_millis()
     };
-    assert_eq!([true; 20].map(&mut gap_after), [105; 20]);
-    assert_eq!([false; 4].map(&mut gap_after), [105, 45, 30, 30]);
+    assert_eq!([true; 20].map(&mut gap_after)[1..], [100; 19]);
+    assert_eq!([false; 4].map(&mut gap_after), [100, 55, 30, 30]);
+}
+
+/// What two nodes find in 2 s, and in a cut after that, if their rounds lie `apart` and each heartbeat takes 1 ms:
+/// how often heartbeats woke them, the last round trip, and how long the first takes to close and to suspect.
+fn beat_until_cut(apart: u64, reads_lazily: bool) -> (usize, Option<Duration>, [Instant; 2]) {
+    let peers = [1, 0].map(|it| Peer::Node(NodeId(it)));
+    let mut ends = [0, apart].map(|phase| {
+        let mut end = Connections::new(Instant(0));
+        end.choose_phase(phase * 1000);
+        end
+    });
+    let (mut sockets, mut wakes, mut round_trip) = ([Vec::new(), Vec::new()], 0, None);
+    (0..2).for_each(|it| _ = ends[it].handle::<()>(Instant(0), Event::Connected(peers[it])));
+    for (millis, side) in (1..).flat_map(|it| [(it, 0), (it, 1)]) {
+        let (now, end, mut due) = (Instant(millis * 1000), &mut ends[side], Vec::new());
+        let ticks = (millis + 100 - [0, apart][side]).is_multiple_of(25);
+        end.due_heartbeats(now, &mut due);
+        let wakes_now =
+            |(at, it): &(Instant, Message)| *at <= now && !(reads_lazily && it.may_wait());
+        let is_woken = sockets[side].iter().any(wakes_now);
+        wakes += usize::from(is_woken && millis > 500);
+        if is_woken || ticks && !due.is_empty() {
+            for (at, mut message) in sockets[side].extract_if(.., |(at, _)| *at <= now) {
+                message.note_wait(now.since(at));
+                end.handle::<()>(now, Event::Message(peers[side], message));
+            }
+        }
+        if ticks {
+            end.handle::<()>(now, Event::Tick);
+        }
+        for sent in end.outgoing.drain(..).filter(|_| millis < 2000) {
+            let Outgoing::Send(_, message) = sent else { panic!("a sound connection was closed") };
+            sockets[1 - side].push((Instant(now.0 + 1000), message));
+        }
+        assert!(!(500..2000).contains(&millis) || end.holds_lease(now + LEASE / 2, peers[side]));
+        round_trip = ends[0].round_trip(peers[0]).or(round_trip);
+        if millis > 2000 && !ends[0].is_up(peers[0]) {
+            return (wakes, round_trip, [now, ends[0].silent_since(peers[0])]);
+        }
+    }
+    unreachable!("the time has no end")
+}
+
+#[test]
+fn routine_heartbeats_wake_nobody_and_change_neither_a_round_trip_nor_the_end_of_a_silence() {
+    for apart in 0..100 {
+        let (eager, lazy) = (beat_until_cut(apart, false), beat_until_cut(apart, true));
+        assert_eq!((eager.0 >= 29, lazy.0), (true, 0), "{apart} ms apart");
+        assert_eq!((lazy.1, lazy.2), (Some(Duration::from_millis(2)), eager.2), "{apart} ms apart");
+    }
 }
 
 #[test]
@@ -223,10 +277,14 @@ fn heartbeats_that_keep_arriving_do_not_speed_up_the_rounds() {
     for peer in [noisy, other] {
         connections.handle::<()>(Instant(0), Event::Connected(peer));
     }
-    for now in (1..=10_000).map(|millis| Instant(millis * 1000)) {
+    for millis in 1..=10_000 {
+        let now = Instant(millis * 1000);
         for peer in [noisy, other] {
             let heartbeat = Message::Heartbeat(heartbeat(now, 0));
             connections.handle::<()>(now, Event::Message(peer, heartbeat));
+        }
+        if millis.is_multiple_of(TICK.as_millis() as u64) {
+            connections.handle::<()>(now, Event::Tick);
         }
     }
     let is_beat = |it: &&Outgoing| matches!(it, Outgoing::Send(to, _) if *to == other);

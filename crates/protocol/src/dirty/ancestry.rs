@@ -7,6 +7,8 @@
 //! It has two parts. The entries that were **in flight** as the replica left are listed, because only that
 //! replica knows how many of them it has. For the rest, each image has the sectors written to it, on top of
 //! the [`Parent`] that it began as.
+//!
+//! Before version 20 it is kept in memory only. A member that lacks it [recalls](Ancestry::recall) most of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,16 +16,17 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::{BlockKind, DirtyBlocks};
 use super::dirty_map::DirtyMap;
+use super::writes::Writes;
+use crate::log::snapshots::Link;
 use crate::log::{Applied, Log};
 use crate::mutants::{self, Mutant};
 use crate::types::config::{LogPoint, Timeline};
-use crate::types::extent::Extent;
+use crate::types::extent::{Extent, VOLUME_SIZE_MAX};
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
 use crate::types::position::{Index, Position, View};
 use crate::types::resync::Lineage;
 use crate::types::validate::{Validate, Validity, in_range};
-use crate::types::version::Version;
 
 /// Entries beyond this many events count as later ones. The members' windows are far smaller.
 const IN_FLIGHT_MAX: usize = 1 << 17;
@@ -64,15 +67,60 @@ pub(crate) struct Ancestry {
 
 impl Ancestry {
     /// The record for a replica that leaves now.
-    pub(crate) fn begin(timeline: Timeline, log: &Log) -> Option<Ancestry> {
-        (log.version() >= Version::TAGGED).then(|| Ancestry {
+    pub(crate) fn begin(timeline: Timeline, log: &Log) -> Ancestry {
+        Ancestry {
             left_at: LogPoint { timeline, index: log.committed().index },
             last_view: log.end().view,
             in_flight: Vec::new(),
             first_later: None,
             parents: BTreeMap::new(),
             not_whole: Some(DirtyMap::default()),
-        })
+        }
+    }
+
+    /// The record that follows from the blocks that are `dirty` since `left_at`, or have been `sent` and not
+    /// staged. Those do not show which writes were in flight, nor what a `restored` volume began as.
+    pub(crate) fn recall(
+        (timeline, left_at): (Timeline, Position),
+        log: &Log,
+        dirty: &mut DirtyBlocks,
+        sent: impl Iterator<Item = (VolumeId, Extent)>,
+        is_restored: impl Fn(VolumeId) -> bool,
+    ) -> Ancestry {
+        let mut whole = dirty.of(BlockKind::Data).clone();
+        whole.insert_all(dirty.of(BlockKind::Zeros));
+        sent.for_each(|(image, extent)| whole.insert(image, extent));
+        let (mut writes, mut parents) = (Writes::default(), BTreeMap::new());
+        let mut first_later =
+            Some(log.committed().index).filter(|it| *it > left_at.index).map(Index::next);
+        for &volume in log.volumes().keys() {
+            for Link { image, parent, level } in log.snapshots().chain(volume) {
+                for run in dirty.sectors.within(image, Extent { offset: 0, len: VOLUME_SIZE_MAX }) {
+                    whole.remove(image, run);
+                    writes.insert_sectors(image, run);
+                }
+                let Some(parent) = parent.filter(|_| level > left_at.index) else { continue };
+                // A replica that has this snapshot may have written to the volume since.
+                first_later = first_later.min(Some(level));
+                if is_restored(volume) {
+                    parents.insert(parent, Parent::Empty);
+                } else {
+                    parents.entry(parent).or_insert(Parent::Origin(volume));
+                    parents.insert(image, Parent::Layer(parent));
+                }
+            }
+            parents.extend(is_restored(volume).then_some((volume, Parent::Empty)));
+        }
+        writes.whole = whole;
+        dirty.writes = writes;
+        Ancestry {
+            left_at: LogPoint { timeline, index: left_at.index },
+            last_view: left_at.view,
+            in_flight: Vec::new(),
+            first_later,
+            parents,
+            not_whole: None,
+        }
     }
 
     pub(crate) fn map_mut(&mut self) -> Option<&mut DirtyMap> {
@@ -184,6 +232,11 @@ impl Ancestry {
             }
         }
         gone.iter().for_each(|image| dirty.writes.remove_layer(*image));
+    }
+
+    /// The last entry that was in flight and has been applied, if an earlier view has left it to this one.
+    pub(crate) fn last_in_flight(&self, log: &Log) -> Option<Position> {
+        self.in_flight.last().map(|(at, _)| *at).filter(|at| at.view < log.end().view)
     }
 
     /// What the joiner must know in order to supply sectors.

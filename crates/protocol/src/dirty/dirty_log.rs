@@ -27,10 +27,11 @@ use crate::mutants::{self, Mutant};
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::{BLOCK, Content, Extent, Piece, SECTOR};
 use crate::types::ids::{NodeId, VolumeId};
-use crate::types::position::Index;
+use crate::types::position::{Index, Position};
 use crate::types::resync::{Basis, ChunkId, Lineage, ResumePoint, StagingId};
 use crate::types::store::Digests;
 use crate::types::validate::{self, SPAN_MAX, Validate, Validity, in_range, require};
+use crate::types::version::Version;
 use crate::util::since_20;
 use crate::util::tables::SmallVec;
 
@@ -94,6 +95,11 @@ struct InFlight {
     bytes: u64,
 }
 
+/// An older log is raised before it serves, and its ancestry is then recalled.
+fn keeps_ancestry(log: &Log) -> bool {
+    log.version() >= Version::OLDEST
+}
+
 fn total(extents: &[Extent]) -> u64 {
     extents.iter().map(|extent| extent.len).sum()
 }
@@ -135,7 +141,30 @@ impl DirtyLog {
     /// The log of a replica that has all that `log` has committed.
     pub(crate) fn since(timeline: Timeline, log: &Log) -> DirtyLog {
         let basis = Some(Basis::Log(timeline, log.committed()));
-        DirtyLog { basis, ancestry: Ancestry::begin(timeline, log), ..DirtyLog::default() }
+        let ancestry = keeps_ancestry(log).then(|| Ancestry::begin(timeline, log));
+        DirtyLog { basis, ancestry, ..DirtyLog::default() }
+    }
+
+    /// The log as it may be stored and passed on.
+    pub(crate) fn in_format_of(&self, log: &Log) -> DirtyLog {
+        let mut copy = self.clone();
+        if log.version() < Version::TAGGED {
+            (copy.dirty.writes, copy.ancestry) = Default::default();
+        }
+        copy
+    }
+
+    /// Makes up for an ancestry that version 19 has not stored, unless a resync has cleaned some blocks.
+    pub(crate) fn recall_ancestry(&mut self, log: &Log) {
+        let (None, Some(Basis::Log(timeline, at))) = (&self.ancestry, self.basis) else { return };
+        if !keeps_ancestry(log) {
+            return;
+        }
+        let sent = self.in_flight.values().filter(|chunk| log.has_image(chunk.volume));
+        let sent = sent.flat_map(|chunk| chunk.extents.iter().map(|it| (chunk.volume, *it)));
+        let is_restored = |it| self.uncompared.as_ref().is_some_and(|all| all.contains_key(&it));
+        self.ancestry =
+            Some(Ancestry::recall((timeline, at), log, &mut self.dirty, sent, is_restored));
     }
 
     fn compare_all(&mut self, log: &Log) {
@@ -150,8 +179,17 @@ impl DirtyLog {
         self.ancestry.iter_mut().for_each(|it| it.detach(&mut self.dirty));
     }
 
-    pub(crate) fn lineage(&self) -> Option<Lineage> {
-        self.ancestry.as_ref().map(Ancestry::lineage)
+    fn ancestry_to_tell(&self, log: &Log) -> Option<&Ancestry> {
+        self.ancestry.as_ref().filter(|_| log.version() >= Version::TAGGED)
+    }
+
+    pub(crate) fn lineage(&self, log: &Log) -> Option<Lineage> {
+        self.ancestry_to_tell(log).map(Ancestry::lineage)
+    }
+
+    /// It changes when a joiner must be told the lineage again, so that it can supply all that it has.
+    pub(crate) fn lineage_mark(&self, log: &Log) -> Option<Position> {
+        self.ancestry_to_tell(log).map(|it| it.last_in_flight(log).unwrap_or_default())
     }
 
     /// See [`Ancestry::unchanged`].
@@ -289,6 +327,7 @@ impl DirtyLog {
             | Applied::Refused(_)
             | Applied::Described(_)
             | Applied::RollCall(..)
+            | Applied::Inquiry(..)
             | Applied::Rescrub(_) => {}
         }
     }
@@ -549,7 +588,6 @@ mod tests {
     use crate::log::Entry;
     use crate::log::snapshots::tests::{VOLUME, table};
     use crate::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
-    use crate::types::version::Version;
 
     #[test]
     fn a_clone_that_loses_its_origin_before_the_resync_costs_no_volume_its_written_sectors() {

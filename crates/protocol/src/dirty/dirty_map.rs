@@ -24,10 +24,12 @@ pub struct DirtyMap {
 
 /// Cuts a range of blocks where it crosses from one span to the next.
 fn by_span(blocks: Range<u64>) -> impl Iterator<Item = (u64, Range<u32>)> {
-    (blocks.start / SPAN..blocks.end.div_ceil(SPAN)).map(move |span| {
-        let within = |block: u64| block.saturating_sub(span * SPAN).min(SPAN) as u32;
-        (span, within(blocks.start)..within(blocks.end))
-    })
+    (blocks.start / SPAN..blocks.end.div_ceil(SPAN)).map(move |span| (span, in_span(span, &blocks)))
+}
+
+fn in_span(span: u64, blocks: &Range<u64>) -> Range<u32> {
+    let within = |block: u64| block.saturating_sub(span * SPAN).min(SPAN) as u32;
+    within(blocks.start)..within(blocks.end)
 }
 
 impl DirtyMap {
@@ -97,9 +99,12 @@ impl DirtyMap {
 
     /// The runs of blocks in the map among those that `extent` touches.
     pub(crate) fn within(&self, volume: VolumeId, extent: Extent) -> impl Iterator<Item = Extent> {
-        let spans = by_span(extent.blocks()).filter_map(move |(number, blocks)| {
-            Some((number, self.spans.get(&(volume, number))?.runs(blocks)))
-        });
+        let blocks = extent.blocks();
+        let numbers = (volume, blocks.start / SPAN)..(volume, blocks.end.div_ceil(SPAN));
+        let spans = self
+            .spans
+            .range(numbers)
+            .map(move |(&(_, number), span)| (number, span.runs(in_span(number, &blocks))));
         spans.flat_map(|(number, runs)| {
             let at = move |block: u32| number * SPAN + u64::from(block);
             runs.map(move |run| Extent::of_blocks(at(run.start)..at(run.end)))
@@ -287,7 +292,7 @@ mod tests {
         assert!(map.spans.is_empty());
     }
 
-    /// `docs/limits.md` allows 256 MiB for each TB that a node stores.
+    /// `docs/dev/limits.md` allows 256 MiB for each TB that a node stores.
     #[test]
     #[should_panic(expected = "MiB for each TB")]
     fn known_issue_a_map_of_scattered_blocks_outgrows_the_memory_allowed_for_their_data() {

@@ -7,6 +7,7 @@
 //! the request, and may announce others meanwhile. Nothing here depends on the protocol that the host speaks.
 //!
 //! A registered host's writes must all be fetched so, and it must be asked for the payload only afterwards.
+//! That request must reach it behind the answers that the driver has been given so far.
 
 use std::time::Duration;
 
@@ -66,8 +67,9 @@ pub enum Identity {
     /// lets the gateway say that the process is still there.
     Idle { seat: Option<String>, grant: Grant, guest: Option<GuestId> },
     /// One path of the registered host that the handshake names. The manager does not vouch for it, so the driver
-    /// connects again until the shard serves. Its only checks are `Fresh` ones, for which nothing waits.
-    Host { attached: HostAttachment, host_id: [u8; 16] },
+    /// connects again until the shard serves. Its keep-alives answer its checks. They come within
+    /// `keep_alive` of each other, unless that is zero.
+    Host { attached: HostAttachment, host_id: [u8; 16], keep_alive: Duration },
 }
 
 impl Identity {
@@ -212,6 +214,9 @@ pub enum HostEffect {
     Check(CheckId, Proof),
     /// Nothing waits for that check any more.
     DropCheck(CheckId),
+    /// This path of a registered host has lapsed, so it no longer shows that the host has outlasted a split. Open another.
+    /// It is said at each tick until the path has gone.
+    Lapsed,
     /// Say how many of the replies so far the host may not have read. If nothing shows that, say nothing.
     CountUnread { of: u64 },
     /// A request `is_unserved` if the lack of a serving copy has failed it while its host waited.
@@ -227,4 +232,6 @@ pub enum Proof {
     Recent,
     /// The same as `Fresh`, but it fails at once if the host would have to be asked.
     Immediate,
+    /// That a registered host has answered something which was sent after the check was asked for. It may wait for ever.
+    Echo,
 }

@@ -4,9 +4,11 @@
 //! - `hosts` knows who each host is, and whether its requests may still be sent.
 //! - `admission` says when there is room for a request.
 //! - `router` sends it to a replica, and again if that fails.
+//! - `haste` has both favour the backlogs that are running out of time.
 //! - `lanes` divides the shards among the gateways of one process.
 
 mod admission;
+mod haste;
 mod hosts;
 mod interface;
 mod lanes;
@@ -31,6 +33,7 @@ use crate::machine::Rejection;
 use crate::types::ids::{GatewayId, GroupId, NodeId, Peer, ShardIndex, Site, VolumeId, newtype};
 use crate::types::layout::Placement;
 use crate::types::limit::VolumeLimits;
+use crate::types::scope::Pass;
 use crate::types::stages::WriteTimes;
 use crate::types::store::ImageId;
 use crate::types::time::Instant;
@@ -90,6 +93,8 @@ pub enum GatewayInput {
     Host(ConnectionId, HostEvent),
     /// See [`RouterInput::Placements`].
     Placements(GroupId, Vec<Placement>),
+    /// See [`RouterInput::Passes`].
+    Passes(Vec<(GroupId, Pass)>),
     /// All the volumes that have a limit, or whose group has. Every lane is told. It replaces the previous list.
     Limits(Vec<(VolumeAddress, VolumeLimits)>),
     /// The bytes a second that each volume may be written, so that resync gets its share of the link. Every lane
@@ -230,6 +235,9 @@ impl Gateway {
                 }
                 Effect::Local(RouterOutput::Committed(tag, at)) => self.hosts.note_commit(tag, at),
                 Effect::Local(RouterOutput::RollCall(grant)) => self.hosts.answer_roll_call(grant),
+                Effect::Local(RouterOutput::Inquiry(path, since)) => {
+                    self.hosts.inquire(path, since)
+                }
                 Effect::Local(RouterOutput::Lapse(group, shard)) => {
                     self.hosts.note_lapse((group, shard))
                 }
@@ -257,6 +265,7 @@ impl Machine for Gateway {
             }
             Event::Local(GatewayInput::Stop) => return self.hosts.stop(),
             Event::Local(GatewayInput::Placements(group, it)) => RouterInput::Placements(group, it),
+            Event::Local(GatewayInput::Passes(all)) => RouterInput::Passes(all),
             Event::Local(GatewayInput::KeepConnected(nodes)) => RouterInput::KeepConnected(nodes),
             Event::Local(GatewayInput::Removed(nodes)) => RouterInput::Removed(nodes),
             Event::Local(GatewayInput::PointsSaved) => RouterInput::PointsSaved,
@@ -285,6 +294,10 @@ impl Machine for Gateway {
         }
         let outputs = self.hosts.take_effects().map(|(id, it)| GatewayOutput::Host(id, it));
         effects.extend(outputs.map(Effect::Local));
+    }
+
+    fn due_heartbeats(&self, now: Instant, peers: &mut Vec<Peer>) {
+        self.router.due_heartbeats(now, peers);
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {

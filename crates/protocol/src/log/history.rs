@@ -8,6 +8,7 @@ use crate::mutants::{self, Mutant};
 use crate::types::ids::{GatewayId, Incarnation};
 use crate::types::outcome::{Description, Failure};
 use crate::types::position::{Fingerprint, Origin, RequestId};
+use crate::util::prefetch::{prefetch_front, rewind};
 use crate::util::tables::{SmallMap, SmallVec};
 
 /// How many runs of one gateway are remembered. A dead run's requests may arrive among those of the
@@ -25,6 +26,12 @@ pub(super) struct RequestHistories(SmallMap<GatewayId, Runs>);
 pub struct Runs(pub(super) SmallVec<RequestHistory, 1>);
 
 impl RequestHistories {
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        let first = self.0.values().next().and_then(|runs| runs.0.first());
+        first.inspect(|it| prefetch_front(&it.ids));
+    }
+
     pub(super) fn of(&mut self, origin: Origin) -> &mut RequestHistory {
         self.keeping(origin, if mutants::active(Mutant::ForgetOtherRuns) { 1 } else { RUNS_MAX })
     }
@@ -68,6 +75,7 @@ impl RequestHistory {
         if origin.low_water > self.low_water {
             self.low_water = origin.low_water;
             while self.ids.pop_front_if(|(id, _)| *id < origin.low_water).is_some() {}
+            rewind(&mut self.ids);
             self.verdicts.retain(|(id, _)| *id >= origin.low_water);
         }
         match self.find(origin.id) {
@@ -80,6 +88,7 @@ impl RequestHistory {
     pub(super) fn note(&mut self, origin: Origin) {
         match self.find(origin.id) {
             Ok(at) => self.ids[at].1 = origin.fingerprint,
+            Err(at) if at == self.ids.len() => self.ids.push_back((origin.id, origin.fingerprint)),
             Err(at) => self.ids.insert(at, (origin.id, origin.fingerprint)),
         }
     }

@@ -39,7 +39,7 @@ use crate::types::time::WallTime;
 use crate::types::validate::{self, RECORD_LEN_MAX, VOLUMES_MAX, Validate, Validity, at_most};
 use crate::types::version::Version;
 use crate::util::codec;
-use crate::util::prefetch::prefetch;
+use crate::util::prefetch::{prefetch_front, prefetch_keys, rewind};
 use crate::util::since_20;
 
 pub use self::version::LogVersion;
@@ -50,7 +50,7 @@ const TAIL_ENTRIES_MAX: usize = 1 << 17;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
     /// The log, the journal and the messages to the other members share it.
-    Write(Arc<Write>),
+    Write(#[serde(deserialize_with = "codec::shared")] Arc<Write>),
     /// Creates a volume or grows it.
     Resize {
         volume: VolumeId,
@@ -194,7 +194,9 @@ impl Entry {
     /// Whether it may change who writes.
     fn changes_fences(&self) -> bool {
         match self {
-            Entry::Change(update) => !matches!(update.change, FenceChange::Replies { .. }),
+            Entry::Change(update) => {
+                !matches!(update.change, FenceChange::Replies { .. } | FenceChange::Answers { .. })
+            }
             _ => matches!(self, Entry::Fence { .. }),
         }
     }
@@ -208,9 +210,9 @@ impl Entry {
 /// The result of applying an entry.
 pub(crate) enum Applied {
     /// If the write has a [`Place`], it changes only these of its sectors.
-    Write(View, Write, Option<Vec<Extent>>),
+    Write(View, Arc<Write>, Option<Vec<Extent>>),
     /// A write that was sent again, and that changes nothing.
-    Repeat(View, Write),
+    Repeat(View, Arc<Write>),
     Created(VolumeId),
     /// A volume has grown over the rest of its last block. Rot takes whole blocks, so the store may
     /// have lost these sectors, and they are written as zeros.
@@ -232,6 +234,8 @@ pub(crate) enum Applied {
     /// These gateways are to be asked whether they still have these grants' clients. A contender for their
     /// seat is to be given the error.
     RollCall(Vec<(GatewayId, Grant)>, Option<Failure>),
+    /// These gateways are to be asked whether a registered host still has these paths. Its write is to be given the error.
+    Inquiry(Vec<(GatewayId, Grant)>, Failure),
 }
 
 impl Applied {
@@ -316,6 +320,15 @@ pub struct Log {
 impl Log {
     pub(crate) fn end(&self) -> Position {
         Position { view: self.view, index: self.tail.last() }
+    }
+
+    /// Starts to load what a write needs next, once the log itself is in the cache.
+    #[inline]
+    pub(crate) fn prefetch_maps(&self) {
+        prefetch_front(&self.tail.entries);
+        prefetch_keys(&self.fences);
+        prefetch_keys(&self.volumes);
+        self.request_histories.prefetch();
     }
 
     pub(crate) fn committed(&self) -> Position {
@@ -502,6 +515,11 @@ impl Log {
         &self.fences
     }
 
+    /// No fence has changed after this entry.
+    pub(crate) fn fences_changed_by(&self) -> Index {
+        self.last_void
+    }
+
     fn fences_of(&mut self, volume: VolumeId) -> &mut Fences {
         Fences::of(&mut self.fences, volume, (self.version.number(), &self.splits))
     }
@@ -660,6 +678,7 @@ impl Log {
     /// writes and writes to deleted volumes are dropped here and the sequencer need check nothing.
     pub(crate) fn apply_next(&mut self) -> Option<Applied> {
         let (view, entry) = self.tail.entries.pop_front().expect("committed beyond the log");
+        rewind(&mut self.tail.entries);
         if view.era != self.tail.base.view.era {
             self.fences.values_mut().for_each(Fences::note_new_era);
         }
@@ -668,6 +687,23 @@ impl Log {
         if self.tail.base.index.0.is_multiple_of(fence::LISTED_FOR) {
             self.fences.values_mut().for_each(|it| it.forget_old_writes(self.tail.base.index));
         }
+        match entry {
+            Entry::Write(write) if !matches!(write.token.authority, Authority::Format12(_)) => {
+                let is_whole = write.place.is_none();
+                let applied =
+                    self.apply_write(view, write).unwrap_or_else(|it| Some(Applied::Refused(it)));
+                let is_void = is_whole && !matches!(applied, Some(Applied::Write(..)));
+                if is_void && !mutants::active(Mutant::IgnoreVoidCover) {
+                    self.last_void = self.tail.base.index;
+                }
+                applied
+            }
+            entry => self.apply_rare(view, entry),
+        }
+    }
+
+    #[inline(never)]
+    fn apply_rare(&mut self, view: View, entry: Entry) -> Option<Applied> {
         if entry.changes_fences() {
             // No entry of release 0.3 can follow.
             self.reservations = Default::default();
@@ -677,22 +713,10 @@ impl Log {
         }
         let refused = |failure| Some(Applied::Refused(failure));
         match entry {
-            Entry::Write(write) if matches!(write.token.authority, Authority::Format12(_)) => {
-                self.apply_write_of_format_12(view, Arc::unwrap_or_clone(write))
-            }
+            Entry::Write(write) => self.apply_write_of_format_12(view, write),
             Entry::Format12(volume, update) => {
                 self.apply_update_of_format_12(view, volume, update);
                 None
-            }
-            Entry::Write(write) => {
-                let is_whole = write.place.is_none();
-                let applied =
-                    self.apply_write(view, Arc::unwrap_or_clone(write)).unwrap_or_else(refused);
-                let is_void = is_whole && !matches!(applied, Some(Applied::Write(..)));
-                if is_void && !mutants::active(Mutant::IgnoreVoidCover) {
-                    self.last_void = self.tail.base.index;
-                }
-                applied
             }
             Entry::Change(update) => match self.apply_change(view, &update) {
                 Err(failure @ Failure::Occupied(_)) => {
@@ -792,8 +816,8 @@ impl Log {
     /// The token is checked before repeats are dropped, or the repeat of a refused write would be
     /// reported as a success. The seat, the stamp and the covers are checked afterwards, and a write that they refuse
     /// keeps its id free, so a write is applied once however often it is sent again.
-    fn apply_write(&mut self, view: View, mut write: Write) -> Result<Option<Applied>, Failure> {
-        let Write { origin, volume, token, .. } = write;
+    fn apply_write(&mut self, view: View, write: Arc<Write>) -> Result<Option<Applied>, Failure> {
+        let Write { origin, volume, token, .. } = *write;
         let (now, extent) =
             (Now { era: view.era, index: self.tail.base.index }, write.piece.extent());
         let Some(size) = self.volumes.get(&volume) else { return Ok(None) };
@@ -802,7 +826,6 @@ impl Log {
         }
         let (fits, version) = (extent.fits(*size), self.version());
         let fences = Fences::of(&mut self.fences, volume, (version, &self.splits));
-        prefetch(fences);
         let is_seated = fences.check_writer(now, origin.gateway, token)?;
         let history = self.request_histories.of(origin);
         let new = match history.is_new(origin) {
@@ -812,22 +835,29 @@ impl Log {
         if new && !is_seated {
             return Err(Failure::NotSeated);
         }
+        let mut inquiries = Vec::new();
         if !new {
             history.verdict(origin).transpose()?;
         } else if let Err(failure) = fences
             .check_new_write(now.index, &write)
-            .and_then(|()| fences.check_resend(now.index, version, &write))
+            .and_then(|()| fences.check_resend(now.index, version, &write, &mut inquiries))
         {
             // The host's own retry will land, so the gateway's repeat must not pass for that. Nor may it
-            // land once a reservation has ended.
-            if matches!(failure, Failure::InDoubt | Failure::Fenced(Fenced::Reserved)) {
-                history.once(origin, || Err(failure))?;
+            // land once a reservation or an inquiry has ended.
+            if let Failure::InDoubt | Failure::Unsettled(_) | Failure::Fenced(Fenced::Reserved) =
+                failure
+            {
+                _ = history.once(origin, || Err(failure));
             }
-            return Err(failure);
+            return if inquiries.is_empty() {
+                Err(failure)
+            } else {
+                Ok(Some(Applied::Inquiry(inquiries, failure)))
+            };
         }
-        let parts = match write.place.take().filter(|_| new).map(|it| *it) {
+        let parts = match write.place.as_deref().filter(|_| new) {
             None => None,
-            Some(Place::Beneath { cover, kept }) if cover > self.last_void => Some(kept),
+            Some(Place::Beneath { cover, kept }) if *cover > self.last_void => Some(kept.clone()),
             Some(_) => return Err(Failure::Uncovered),
         };
         history.note(origin);
@@ -835,7 +865,7 @@ impl Log {
             return Ok(fits.then_some(Applied::Repeat(view, write)));
         }
         fences.note_write(now.index, &write);
-        fences.note_for_resends(now.index, version, &write, parts.is_some());
+        fences.note_for_resends(now.index, version, &write, parts.as_deref());
         Ok(Some(Applied::Write(view, write, parts)))
     }
 

@@ -26,7 +26,7 @@ use crate::membership::{Acceptor, AcceptorStep, Image};
 use crate::types::claim::{Claim, Claims};
 use crate::types::config::{Config, ConfigId, TailLimit, Timeline};
 use crate::types::extent::{Content, Extent, Piece};
-use crate::types::fence::{FencePolicy, Grant};
+use crate::types::fence::FencePolicy;
 use crate::types::ids::{GatewayId, GroupId, NodeId, VolumeId, WitnessId};
 use crate::types::layout::{Layout, Placement, ResyncLimit};
 use crate::types::position::{Index, Position, View};
@@ -35,8 +35,13 @@ use crate::types::snapshot::SnapshotOrder;
 use crate::types::status::Exposure;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::types::summed::Summed;
+use crate::types::version::Version;
 use crate::util::codec;
+use crate::util::prefetch::{prefetch, prefetch_start};
+use crate::util::settled::Settled;
+use crate::util::shareable::Shareable;
 use crate::util::tables::{Map, SmallVec};
+use crate::wire::message::GroupMessage;
 use crate::wire::message::QuorumState;
 
 /// One record of the journal.
@@ -141,7 +146,7 @@ impl Record {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DurableState {
     /// Each replica is shared with a checkpoint until it next changes.
-    replicas: Map<GroupId, Arc<DurableReplica>>,
+    replicas: Map<GroupId, Shareable<DurableReplica>>,
     /// The deleted groups, kept so that an old catalog cannot bring one back.
     deleted: BTreeSet<GroupId>,
     /// What each dropped copy had promised and learnt. A later copy of the same group starts from
@@ -164,7 +169,7 @@ impl DurableState {
         match record {
             Record::Damaged => {
                 for durable in self.replicas.values_mut() {
-                    let durable = Arc::make_mut(durable);
+                    let durable = durable.make_mut();
                     (durable.damage, durable.rescrub) =
                         (LogDamage::SinceAcceptance, Rescrub::Wanted);
                 }
@@ -173,7 +178,7 @@ impl DurableState {
             Record::ResyncLimit(limit) => self.resync_limit = *limit,
             Record::Layout(node, layout) => match self.replica_mut(layout.group) {
                 Some(durable) => {
-                    durable.layout.clone_from(layout);
+                    Layout::clone_from(&mut durable.layout, layout);
                     durable.wanted_fences.follow(layout);
                     durable.may_be_polled |= layout.snapshots.rollback.is_some();
                     durable.dirty_logs.retain(|node, _| {
@@ -187,7 +192,7 @@ impl DurableState {
                     if let Some(acceptor) = self.dropped.remove(&layout.group) {
                         durable.acceptor = acceptor;
                     }
-                    self.replicas.insert(layout.group, Arc::new(durable));
+                    self.replicas.insert(layout.group, Shareable::new(durable));
                 }
             },
             Record::DeleteGroup(group) | Record::DropReplica(group) => {
@@ -269,7 +274,8 @@ impl DurableState {
         wanted.find(|(id, _)| *id == volume).map(|(_, policy)| policy)
     }
 
-    pub(super) fn for_checkpoint(&self) -> Unencoded {
+    pub(super) fn for_checkpoint(&mut self) -> Unencoded {
+        self.replicas.values_mut().for_each(Shareable::share);
         let durable_state = self.clone();
         Unencoded::new(move || durable_state.encode())
     }
@@ -277,6 +283,12 @@ impl DurableState {
     /// The state as a checkpoint saves it. Its parts are the bitmaps of the dirty maps.
     pub fn encode(&self) -> EncodedState {
         let (mut rest, empty) = (self.clone(), Arc::new(RoaringBitmap::new()));
+        let is_untagged = |it: &DurableReplica| it.log.version() < Version::TAGGED;
+        for durable in rest.replicas.values_mut() {
+            if !durable.dirty_logs.is_empty() && is_untagged(durable) {
+                durable.make_mut().dirty_logs = durable.dirty_logs_in_format();
+            }
+        }
         let take = |bitmap: &mut _| std::mem::replace(bitmap, empty.clone()) as Arc<dyn Part>;
         let parts = rest.bitmaps_mut().map(take).collect();
         let restored = rest.replicas.iter().filter(|(_, it)| !it.restores.is_empty());
@@ -285,7 +297,9 @@ impl DurableState {
         );
         // The folder has been marked with the version of any log.
         let version = self.replicas.values().map(|it| it.log.version()).max().unwrap_or_default();
-        let mut encoded = version.codec().encode(&rest);
+        let settled = rest.replicas.values();
+        let settled = settled.flat_map(|it| [it.layout.encoded(), it.wanted_fences.encoded()]);
+        let mut encoded = version.codec().encode_to_store(&rest, settled);
         if !additions.is_empty() {
             codec::append(&additions, &mut encoded);
         }
@@ -319,13 +333,13 @@ impl DurableState {
         let with_maps = replicas.filter(|it| {
             !it.dirty_logs.is_empty() || it.staging.is_some() || !it.restores.is_empty()
         });
-        with_maps.flat_map(|durable| Arc::make_mut(durable).bitmaps_mut())
+        with_maps.flat_map(|durable| durable.make_mut().bitmaps_mut())
     }
 
     pub(super) fn is_news(&self, node: NodeId, layout: &Layout) -> bool {
         match self.replicas.get(&layout.group) {
             Some(durable) => {
-                layout.revision >= durable.layout.revision && *layout != durable.layout
+                layout.revision >= durable.layout.revision && *layout != *durable.layout
             }
             None => layout.placement_of(node).is_some() && !self.deleted.contains(&layout.group),
         }
@@ -336,23 +350,33 @@ impl DurableState {
     }
 
     pub(super) fn replica(&self, group: GroupId) -> Option<&DurableReplica> {
-        self.replicas.get(&group).map(Arc::as_ref)
+        self.replicas.get(&group).map(|it| &**it)
     }
 
-    /// Spares the search if the copy has this `place` among the others.
+    /// Spares the search if the copy still has this `place` among the others, and corrects that if not.
+    #[inline]
     pub(super) fn replica_near(
         &mut self,
-        place: usize,
+        place: &mut u32,
         group: GroupId,
     ) -> Option<&mut DurableReplica> {
-        match self.replicas.get_index(place).is_some_and(|(it, _)| *it == group) {
-            true => Some(Arc::make_mut(&mut self.replicas[place])),
-            false => self.replica_mut(group),
+        if self.replicas.get_index(*place as usize).is_none_or(|(it, _)| *it != group) {
+            *place = self.place_of(group)?;
         }
+        Some(self.replicas[*place as usize].make_mut())
+    }
+
+    pub(super) fn replica_at(&self, place: u32) -> Option<&DurableReplica> {
+        self.replicas.get_index(place as usize).map(|(_, it)| &**it)
+    }
+
+    #[cold]
+    fn place_of(&self, group: GroupId) -> Option<u32> {
+        self.replicas.get_index_of(&group).map(|it| it as u32)
     }
 
     pub(super) fn replica_mut(&mut self, group: GroupId) -> Option<&mut DurableReplica> {
-        self.replicas.get_mut(&group).map(Arc::make_mut)
+        self.replicas.get_mut(&group).map(Shareable::make_mut)
     }
 }
 
@@ -360,8 +384,8 @@ impl DurableState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DurableReplica {
     pub(super) placement: Placement,
-    pub(super) layout: Layout,
-    pub(super) wanted_fences: WantedFences,
+    pub(super) layout: Settled<Layout>,
+    pub(super) wanted_fences: Settled<WantedFences>,
     pub(super) acceptor: Acceptor,
     pub(super) log: Log,
     /// The timeline whose history the log belongs to.
@@ -400,9 +424,9 @@ pub(super) struct DurableReplica {
     /// The entries of the latest commit that have more to say than that, for the leader that answers them.
     #[serde(skip)]
     pub(super) verdicts: Vec<(Index, Verdict)>,
-    /// The roll calls of the last commit.
+    /// The roll calls and inquiries of the last commit.
     #[serde(skip)]
-    pub(super) roll_calls: Vec<(GatewayId, Grant)>,
+    pub(super) roll_calls: Vec<(GatewayId, GroupMessage)>,
 }
 
 impl DurableReplica {
@@ -410,8 +434,8 @@ impl DurableReplica {
         let is_founder = !layout.founded && layout.founders().any(|it| it.node == node);
         Some(DurableReplica {
             placement: layout.placement_of(node)?,
-            layout: layout.clone(),
-            wanted_fences: WantedFences::of(layout),
+            layout: layout.clone().into(),
+            wanted_fences: WantedFences::of(layout).into(),
             acceptor: match is_founder {
                 true => Acceptor::founder(node, Config::first(layout)),
                 false => Acceptor::blank(node),
@@ -440,14 +464,40 @@ impl DurableReplica {
         })
     }
 
+    /// Starts to load what a write needs of it.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        let DurableReplica { log, layout, lacking, at_risk, dirty_logs, restores, .. } = self;
+        prefetch(log);
+        prefetch(&layout.group);
+        prefetch(lacking);
+        prefetch(at_risk);
+        prefetch(dirty_logs);
+        prefetch(restores);
+        prefetch_start(&self.staging, 1);
+        prefetch(&self.verdicts);
+        prefetch(&self.roll_calls);
+        prefetch(&self.timeline);
+        prefetch(&self.rescrub);
+    }
+
     pub(super) fn image(&self, volume: VolumeId) -> ImageId {
         ImageId { group: self.layout.group, volume }
     }
 
+    #[inline]
     pub(super) fn apply(&mut self, step: &Step, changes: &mut Vec<Change>) {
         match step {
             Step::Append(entry) => self.log.append(entry.clone()),
             Step::Commit(index) => self.commit(*index, changes),
+            _ => self.apply_rare(step, changes),
+        }
+    }
+
+    #[inline(never)]
+    fn apply_rare(&mut self, step: &Step, changes: &mut Vec<Change>) {
+        match step {
+            Step::Append(_) | Step::Commit(_) => self.apply(step, changes),
             Step::Enter(view, tail) => self.log.enter(*view, tail),
             Step::GoOnWithout(nodes) => self.log.go_on_without(nodes, self.timeline),
             Step::Truncate(limit) if self.exceeds(*limit) => self.log.truncate(limit.index),
@@ -513,6 +563,7 @@ impl DurableReplica {
                 }
             }
             Step::DirtyLog(node, step) => {
+                self.recall_ancestries();
                 // The joiner may inherit the others.
                 self.dirty_logs.values_mut().for_each(|it| it.detach_ancestry());
                 self.dirty_logs.entry(*node).or_default().apply(step, &self.log)
@@ -571,16 +622,35 @@ impl DurableReplica {
         }
     }
 
+    fn recall_ancestries(&mut self) {
+        self.dirty_logs.values_mut().for_each(|it| it.recall_ancestry(&self.log));
+    }
+
+    /// The dirty logs as they may be stored and passed on.
+    pub(super) fn dirty_logs_in_format(&self) -> BTreeMap<NodeId, Box<DirtyLog>> {
+        let all = self.dirty_logs.iter();
+        all.map(|(node, it)| (*node, Box::new(it.in_format_of(&self.log)))).collect()
+    }
+
     pub(super) fn note_applied(&mut self, applied: Applied, changes: &mut Vec<Change>) {
-        DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied, &self.log);
         if !self.dirty_logs.is_empty() {
+            DirtyLog::note_applied_in_all(&mut self.dirty_logs, &applied, &self.log);
             self.restores.note_applied(&applied, &self.log);
         } else if !self.restores.is_empty() {
             self.restores = Restores::default();
         }
         self.at_risk.note_applied(&applied);
         match applied {
-            Applied::Write(_, write, None) => self.write(write.volume, write.piece, changes),
+            Applied::Write(_, write, None) => {
+                self.write(write.volume, Arc::unwrap_or_clone(write).piece, changes)
+            }
+            applied => self.note_rare(applied, changes),
+        }
+    }
+
+    #[inline(never)]
+    fn note_rare(&mut self, applied: Applied, changes: &mut Vec<Change>) {
+        match applied {
             Applied::Write(..) | Applied::Grown(..) => {
                 applied.pieces().for_each(|(volume, piece)| self.write(volume, piece, changes))
             }
@@ -613,7 +683,14 @@ impl DurableReplica {
             Applied::Refused(why) => self.verdicts.push((self.log.committed().index, Err(why))),
             Applied::RollCall(calls, why) => {
                 self.verdicts.extend(why.map(|it| (self.log.committed().index, Err(it))));
-                self.roll_calls.extend(calls);
+                self.roll_calls
+                    .extend(calls.into_iter().map(|it| (it.0, GroupMessage::RollCall(it.1))));
+            }
+            Applied::Inquiry(calls, why) => {
+                let now = self.log.committed().index;
+                self.verdicts.push((now, Err(why)));
+                self.roll_calls
+                    .extend(calls.into_iter().map(|it| (it.0, GroupMessage::Inquiry(it.1, now))));
             }
             Applied::Described(it) => {
                 self.verdicts.push((self.log.committed().index, Ok(Some(it))))
@@ -657,7 +734,10 @@ impl DurableReplica {
     pub(super) fn commit(&mut self, index: Index, changes: &mut Vec<Change>) {
         self.verdicts.clear();
         self.roll_calls.clear();
-        let passes = self.log.scrub().passes;
+        if !self.dirty_logs.is_empty() {
+            self.recall_ancestries();
+        }
+        let passes = (!self.lacking.is_empty()).then(|| self.log.scrub().passes);
         while self.log.committed().index < index {
             let Some(applied) = self.log.apply_next() else { continue };
             self.note_applied(applied, changes);
@@ -667,7 +747,7 @@ impl DurableReplica {
             self.rescrub = if again { Rescrub::Wanted } else { Rescrub::NotNeeded };
         }
         // No write clears a record that has overflowed. It is made anew once a pass finds no loss.
-        let scrub = self.log.scrub();
+        let (Some(passes), scrub) = (passes, self.log.scrub()) else { return };
         let is_clean =
             scrub.last_pass.is_some_and(|it| it.blocks_lost == 0 && it.blocks_unrepaired == 0);
         if scrub.passes != passes && is_clean && self.rescrub == Rescrub::NotNeeded {
@@ -733,7 +813,6 @@ mod tests {
     use crate::types::layout::{Resume, WhenStale};
     use crate::types::resync::StagingId;
     use crate::types::snapshot::{SnapshotId, SnapshotMark};
-    use crate::types::version::Version;
 
     const GROUP: GroupId = GroupId(0);
     const ME: NodeId = NodeId(0);

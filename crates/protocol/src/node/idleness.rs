@@ -1,4 +1,4 @@
-//! Tells when a node has so little to do that it can go without ticks. See `journal/idle-wake-ups.md`.
+//! Tells when a node has so little to do that it can go without ticks. See `journal/fewer-wake-ups.md`.
 
 use std::time::Duration;
 
@@ -8,12 +8,16 @@ use crate::Event;
 use crate::types::time::Instant;
 use crate::wire::message::Message;
 
-/// A node rests only once it has had no work for this long. That is time for its lazy records to be written.
-const IDLE_AFTER: Duration = Duration::from_millis(200);
+/// A node that has so many events within that span does not rest for the next. Its ticks cost it little.
+const BUSY_EVENTS: u32 = 100;
+const SPAN: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Idleness {
-    worked: Instant,
+    events: u32,
+    /// When the count of those began.
+    counted_from: Instant,
+    busy_until: Instant,
 }
 
 impl Idleness {
@@ -26,16 +30,29 @@ impl Idleness {
         }
     }
 
+    #[inline]
     pub(super) fn note_work(&mut self, now: Instant) {
-        self.worked = now;
+        self.events += 1;
+        if self.events == BUSY_EVENTS {
+            if now < self.counted_from + SPAN {
+                self.keep_ticking(now);
+            }
+            (self.events, self.counted_from) = (0, now);
+        }
+    }
+
+    pub(super) fn keep_ticking(&mut self, now: Instant) {
+        self.busy_until = now + SPAN;
     }
 
     /// To be called at the end of a poll.
     pub(super) fn rest_if_idle(&self, now: Instant, shared: &mut Shared) {
-        if now.since(self.worked) >= IDLE_AFTER
+        if now >= self.busy_until
+            && shared.touched.is_empty()
             && shared.journal.pace.is_idle(now)
             && shared.queries.pending.is_empty()
             && shared.writes.waiting.iter().all(|it| it.is_empty())
+            && shared.writes.bulk.is_empty()
             && shared.resync.is_idle()
         {
             shared.connections.rest(shared.timers.next_due().min(shared.scrubs.next_due()));

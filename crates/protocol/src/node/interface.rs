@@ -7,6 +7,7 @@ use super::{WriteBack, WriteBackRefused};
 use crate::types::extent::Extent;
 use crate::types::ids::{GroupId, Lsn, NodeId, VolumeId, WitnessId, newtype};
 use crate::types::layout::{InvalidLayout, Layout, ResyncLimit};
+use crate::types::scope::Scopes;
 use crate::types::store::{Answer, KeptId, QueryId, StoreOp};
 use crate::types::time::WallTime;
 use crate::types::version::Version;
@@ -28,16 +29,17 @@ newtype! {
 
 /// What the driver tells a node, apart from ticks and network events.
 #[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "inputs are handled at once, and are not stored")]
 pub enum NodeInput {
     /// A group's layout, from the manager. Repeats are harmless. The node journals it, so it
     /// outlives a restart.
-    Layout(Layout),
+    Layout(Box<Layout>),
     /// The manager's order to delete a group, with every volume of it that the operator has
     /// deleted.
     DeleteGroup(GroupId, Vec<VolumeId>),
     /// This version is in force. The driver repeats that after each start.
     InForce(Version),
+    /// What the gateways may reach. The driver gives it before any connection, and again whenever it changes.
+    Scopes(Scopes),
     /// The wall clock's reading. The driver gives it before the manager's orders, and once
     /// [`Node::awaited_date`](super::Node::awaited_date) has come.
     WallTime(WallTime),

@@ -22,8 +22,10 @@ mod replica;
 mod resync;
 mod shared;
 mod shutdown;
+mod slots;
 mod traffic;
 mod view;
+mod warming;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,20 +38,21 @@ use self::replica::Replica;
 pub use self::resync::{Diverged, KeptStep, StagedSnapshots, StagingStep};
 use self::shared::{Cx, Shared};
 use self::shutdown::Shutdown;
+use self::slots::{Replicas, Slot, Slotted};
 use self::traffic::TrafficCounter;
 pub use self::view::{WriteBack, WriteBackRefused};
 use crate::connections::{Change, Heard};
 use crate::machine::{GROUPS_PER_POLL, Rejection};
 use crate::mutants::{self, Mutant};
-use crate::types::ids::{GroupId, Lsn, NodeId, Peer, VolumeId};
+use crate::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, VolumeId};
 use crate::types::layout::{Layout, ResyncLimit};
 use crate::types::report::Report;
 use crate::types::status::{Changes, ReplicaState, ReplicaStatus, ResyncState};
 use crate::types::time::{Instant, LEASE, WallTime};
 use crate::types::traffic::TrafficSample;
 use crate::types::validate::Invalid;
-use crate::util::tables::{Map, Set};
-use crate::wire::message::{CutOffIn, GroupMessage, Reply, ResyncMessage, Route};
+use crate::util::tables::Set;
+use crate::wire::message::{CutOffIn, GroupMessage, Message, Reply, ResyncMessage, Route};
 use crate::{Effect, Event, Machine};
 
 /// The most groups whose timers are handled in one tick. When the link is cut, every group's timer
@@ -60,7 +63,7 @@ const TIMERS_PER_TICK: usize = 2048;
 /// The state machine of a storage node, which holds copies of shards for many groups.
 pub struct Node {
     durable_state: DurableState,
-    replicas: Map<GroupId, Box<Replica>>,
+    replicas: Replicas,
     shared: Shared,
     /// The groups whose status may have changed.
     changed: Set<GroupId>,
@@ -82,7 +85,7 @@ impl Node {
         let shared = Shared::new(&options, durable_state.resync_limit, last, now);
         let mut node = Node {
             durable_state,
-            replicas: Map::default(),
+            replicas: Replicas::default(),
             shared,
             changed: Set::default(),
             traffic: TrafficCounter::new(now),
@@ -104,7 +107,7 @@ impl Node {
     }
 
     pub fn status(&self, now: Instant) -> Vec<ReplicaStatus> {
-        self.replicas.keys().filter_map(|group| self.status_of(now, *group)).collect()
+        self.replicas.groups().filter_map(|group| self.status_of(now, group)).collect()
     }
 
     /// The statuses that may have changed since the last report, so that idle groups cost nothing.
@@ -114,10 +117,7 @@ impl Node {
         let mut report =
             begun.unwrap_or_else(|| Report::of(now, std::mem::take(&mut self.changed)));
         for group in report.next_step(now) {
-            self.replicas
-                .get_mut(&group)
-                .into_iter()
-                .for_each(|it| it.is_listed_as_changed = false);
+            self.replicas.get_mut(group).into_iter().for_each(|it| it.is_listed_as_changed = false);
             let status = self.status_of(now, group);
             // These statuses can change with nothing but the passing of time.
             let restless = |it: &ReplicaStatus| {
@@ -137,7 +137,7 @@ impl Node {
     }
 
     fn status_of(&self, now: Instant, group: GroupId) -> Option<ReplicaStatus> {
-        Some(self.replicas.get(&group)?.status(
+        Some(self.replicas.get(group)?.status(
             now,
             self.durable_state.replica(group)?,
             &self.shared,
@@ -152,25 +152,27 @@ impl Node {
     }
 
     fn awaits_handover(&self, group: GroupId) -> bool {
-        let both = self.replicas.get(&group).zip(self.durable_state.replica(group));
+        let both = self.replicas.get(group).zip(self.durable_state.replica(group));
         both.is_some_and(|(replica, durable)| replica.awaits_handover(durable))
     }
 
     /// Creates the replica for `group` if the node has a copy without one, and makes it reconcile.
     fn wake(&mut self, now: Instant, group: GroupId) {
-        if self.durable_state.replica(group).is_some() && !self.replicas.contains_key(&group) {
+        if self.durable_state.replica(group).is_some() && !self.replicas.has(group) {
             let replica = Replica::new(&mut self.shared, self.shutdown.is_some());
-            self.replicas.insert(group, Box::new(replica));
+            self.replicas.insert(group, replica);
             self.with(now, group, Replica::meet_peers);
         }
         self.touch(now, group, |replica, _| replica.request_reconcile());
     }
 
+    /// These connections are attended. The manager goes by what an unused node reports, and the end that
+    /// has only accepted a quiet connection would report it long after a cut.
     fn probe(&mut self, now: Instant, mut nodes: Vec<NodeId>) {
         nodes.retain(|node| *node > self.shared.id);
-        nodes.iter().for_each(|node| self.shared.connections.dial_calmly(now, Peer::Node(*node)));
+        nodes.iter().for_each(|node| self.shared.connections.dial(now, Peer::Node(*node)));
         for node in std::mem::replace(&mut self.probed, nodes) {
-            self.shared.connections.release_calmly(now, Peer::Node(node));
+            self.shared.connections.release(now, Peer::Node(node));
         }
     }
 
@@ -186,31 +188,34 @@ impl Node {
         group: GroupId,
         act: impl FnOnce(&mut Replica, &mut Cx) -> T,
     ) -> Option<T> {
-        self.with_traffic(now, group, |replica, cx| {
+        self.with_traffic(now, self.replicas.slot_of(group)?, |replica, cx| {
             replica.unsettle();
             act(replica, cx)
         })
     }
 
     /// The same for the hosts' traffic, after which a replica that was steady still is.
+    #[inline(always)]
     fn with_traffic<T>(
         &mut self,
         now: Instant,
-        group: GroupId,
+        slot: Slot,
         act: impl FnOnce(&mut Replica, &mut Cx) -> T,
     ) -> Option<T> {
-        let (place, _, replica) = self.replicas.get_full_mut(&group)?;
+        let &mut Slotted { group, ref mut place, ref mut replica } = self.replicas.at_mut(slot)?;
         let durable = self.durable_state.replica_near(place, group)?;
         if !std::mem::replace(&mut replica.is_listed_as_changed, true) {
             self.changed.insert(group);
         }
-        Some(act(replica, &mut Cx { now, group, durable, shared: &mut self.shared }))
+        Some(act(replica, &mut Cx { now, group, slot, durable, shared: &mut self.shared }))
     }
 
     /// Acts on a replica, and has it advanced at the next poll.
     fn touch(&mut self, now: Instant, group: GroupId, act: impl FnOnce(&mut Replica, &mut Cx)) {
-        self.shared.touched.push(group);
-        self.with(now, group, act);
+        self.with(now, group, |replica, cx| {
+            cx.shared.touched.push(cx.slot);
+            act(replica, cx)
+        });
     }
 
     fn record(&mut self, record: Record) {
@@ -220,17 +225,20 @@ impl Node {
         self.shared.journal.append(record, &mut changes);
     }
 
+    #[inline(never)]
     fn handle_change(&mut self, now: Instant, change: Change) {
         match change {
             Change::Up(Peer::Gateway(_)) => {}
             Change::Down(peer @ Peer::Gateway(gateway)) => {
-                let watched = self.shared.clients.watched_by(gateway);
-                self.shared.clients.forget(gateway);
+                let mut watched = self.shared.clients.watched_by(gateway);
+                watched.retain(|(group, _)| self.believes(gateway, *group));
+                self.shared.passes.forget(gateway);
+                self.shared.clients.forget(now, &mut self.shared.connections, gateway);
                 // Every peer seems silent to a process that has been paused.
                 let is_awake = now.since(self.shared.connections.awake_since()) > LEASE / 2;
                 let went_silent = is_awake && self.shared.connections.went_silent(peer);
                 for (group, site) in watched {
-                    if went_silent && self.replicas.contains_key(&group) {
+                    if went_silent && self.replicas.has(group) {
                         self.touch(now, group, |replica, cx| {
                             replica.note_cut(cx, site, CutOffIn::Unknown)
                         });
@@ -241,32 +249,69 @@ impl Node {
                 if let Change::Down(Peer::Node(node)) = change {
                     self.shared.resync.lose(node);
                 }
-                for (group, replica) in &mut self.replicas {
+                for (slot, &mut Slotted { group, ref mut replica, .. }) in self.replicas.iter_mut()
+                {
                     let durable =
-                        self.durable_state.replica_mut(*group).expect("a replica without a copy");
-                    let mut cx = Cx { now, group: *group, durable, shared: &mut self.shared };
+                        self.durable_state.replica_mut(group).expect("a replica without a copy");
+                    let mut cx = Cx { now, group, slot, durable, shared: &mut self.shared };
                     if replica.handle_change(&mut cx, change) {
-                        self.changed.insert(*group);
-                        self.shared.touched.push(*group);
+                        self.changed.insert(group);
+                        self.shared.touched.push(slot);
                     }
                 }
             }
         }
     }
 
+    /// Whether what a gateway says of the group's copy, or its silence, counts.
+    fn believes(&self, gateway: GatewayId, group: GroupId) -> bool {
+        self.durable_state.replica(group).is_some_and(|it| self.shared.passes.concern(gateway, it))
+    }
+
+    /// Answers a request that is beyond a limited gateway's passes, and returns whether it was.
+    #[inline(never)]
+    fn refuses(&mut self, gateway: GatewayId, group: GroupId, message: &GroupMessage) -> bool {
+        let GroupMessage::Request(id, request) = message else { return false };
+        let copy = self.durable_state.replica(group);
+        let Some(reply) = copy.and_then(|it| self.shared.passes.refusal(gateway, it, request))
+        else {
+            return false;
+        };
+        let reply = GroupMessage::Reply(*id, reply, Default::default());
+        self.shared.connections.send(Peer::Gateway(gateway), group, reply);
+        true
+    }
+
+    #[inline(always)]
     fn handle_message(&mut self, now: Instant, peer: Peer, group: GroupId, message: GroupMessage) {
+        if let Peer::Gateway(gateway) = peer
+            && self.shared.passes.limits(gateway)
+            && self.refuses(gateway, group, &message)
+        {
+            return;
+        }
+        let slot = self.replicas.slot_of(group).filter(|_| replica::is_traffic(&message));
+        let Some(slot) = slot else { return self.handle_rare_message(now, peer, group, message) };
+        if let GroupMessage::Request(_, request) = &message {
+            self.traffic.count(&self.durable_state, group, request);
+        }
+        self.with_traffic(now, slot, |it, cx| it.handle_traffic(cx, peer, message));
+    }
+
+    #[inline(never)]
+    fn handle_rare_message(
+        &mut self,
+        now: Instant,
+        peer: Peer,
+        group: GroupId,
+        message: GroupMessage,
+    ) {
         if matches!(&message, GroupMessage::Resync(_, message) if matches!(**message, ResyncMessage::Chunk { .. }))
         {
             self.shared.connections.send(peer, group, GroupMessage::Receipt);
         }
-        if let (Peer::Gateway(_), GroupMessage::Request(_, request)) = (peer, &message) {
-            self.traffic.count(&self.durable_state, group, request);
-        }
-        let known = self.replicas.contains_key(&group);
+        let known = self.replicas.has(group);
         match (peer, message) {
-            (_, message) if known && replica::is_traffic(&message) => {
-                self.with_traffic(now, group, |it, cx| it.handle_traffic(cx, peer, message));
-            }
             (Peer::Gateway(gateway), GroupMessage::Watch { .. })
                 if self.shared.clients.watches_too_many(gateway) =>
             {
@@ -275,7 +320,7 @@ impl Node {
             }
             (Peer::Gateway(gateway), GroupMessage::Watch { site, cut_off_in }) => {
                 self.shared.clients.watch(group, gateway, site);
-                if let Some(cut) = cut_off_in {
+                if let Some(cut) = cut_off_in.filter(|_| self.believes(gateway, group)) {
                     self.with(now, group, |replica, cx| replica.note_cut(cx, site, cut));
                 }
                 match known {
@@ -283,6 +328,11 @@ impl Node {
                     false => self.shared.announce_routes(group, None, |_| (Route::Closed, None)),
                 }
             }
+            (Peer::Gateway(gateway), GroupMessage::Pass(pass)) => {
+                self.shared.passes.take(gateway, group, pass, self.durable_state.replica(group))
+            }
+            (Peer::Gateway(gateway), GroupMessage::Acknowledged(..))
+                if !self.believes(gateway, group) => {}
             (Peer::Gateway(_), GroupMessage::Request(id, _)) if !known => {
                 let retry = GroupMessage::Reply(id, Reply::Retry, Default::default());
                 self.shared.connections.send(peer, group, retry);
@@ -297,7 +347,7 @@ impl Node {
             // In a stampede, the replica would have left the CPU's caches by the next poll.
             (_, message @ GroupMessage::Announcement(..)) => {
                 self.with(now, group, |replica, cx| replica.handle_message(cx, peer, message));
-                self.advance(now, group);
+                self.replicas.slot_of(group).into_iter().for_each(|slot| self.advance(now, slot));
             }
             (_, message) => {
                 self.touch(now, group, |replica, cx| replica.handle_message(cx, peer, message))
@@ -354,7 +404,6 @@ impl Node {
         }
         // One step in each tick limits a node's background scrubs to 40 MiB/s in all.
         if let Some(group) = self.shared.scrubs.pop_due(now) {
-            self.idleness.note_work(now);
             self.with(now, group, Replica::scrub);
         }
     }
@@ -365,7 +414,7 @@ impl Node {
                 Err(invalid) if !mutants::active(Mutant::FollowInvalidLayout) => {
                     self.shared.outputs.push(NodeOutput::Refused(layout.group, invalid.into()));
                 }
-                _ => self.follow(now, layout),
+                _ => self.follow(now, *layout),
             },
             NodeInput::DeleteGroup(group, deleted) => {
                 let outcome = match self.delete_group(now, group, deleted) {
@@ -381,6 +430,7 @@ impl Node {
                     self.follow_layouts_again(now);
                 }
             }
+            NodeInput::Scopes(scopes) => self.shared.passes.set_scopes(scopes),
             NodeInput::WallTime(time) => {
                 if self.shared.calendar.set(time) {
                     self.follow_layouts_again(now);
@@ -391,14 +441,16 @@ impl Node {
                 self.shared.handle_synced(lsn);
             }
             NodeInput::Answer(id, answer) => {
-                if let Some((group, purpose)) = self.shared.queries.finish(id) {
+                if let Some((group, purpose)) = self.shared.queries.finish(id)
+                    && let Some(slot) = self.replicas.slot_of(group)
+                {
                     let lost = answer.lost_span();
                     let written = match lost {
                         Some(span) => self.shared.queries.written_since(id, group, span),
                         None => Default::default(),
                     };
-                    self.shared.touched.push(group);
-                    self.with_traffic(now, group, |replica, cx| {
+                    self.shared.touched.push(slot);
+                    self.with_traffic(now, slot, |replica, cx| {
                         if lost.is_some() || !purpose.is_traffic() {
                             replica.unsettle();
                         }
@@ -443,13 +495,13 @@ impl Node {
                 }
             }
             NodeInput::GiveUpUnsaved(group, below) => {
-                if self.replicas.contains_key(&group) {
+                if self.replicas.has(group) {
                     self.touch(now, group, |replica, cx| replica.give_up_unsaved(cx, below));
                 }
             }
             NodeInput::WriteBack(group, order) => {
                 let (id, mut order) = (order.id, Some(order));
-                if self.replicas.contains_key(&group) {
+                if self.replicas.has(group) {
                     self.touch(now, group, |replica, cx| {
                         if let Some(view) = replica.view_mut() {
                             view.write_back(cx, order.take().expect("it is touched once"));
@@ -468,7 +520,7 @@ impl Node {
     }
 
     fn follow_layouts_again(&mut self, now: Instant) {
-        for group in Vec::from_iter(self.replicas.keys().copied()) {
+        for group in Vec::from_iter(self.replicas.groups()) {
             self.touch(now, group, |replica, _| replica.follow_layout_again());
         }
     }
@@ -520,21 +572,32 @@ impl Node {
             return Err(OrderRefused::GroupLocked);
         }
         self.with(now, group, Replica::dissolve);
-        self.replicas.swap_remove(&group);
+        self.replicas.remove(group);
         self.record(Record::DeleteGroup(group));
         Ok(())
     }
 
-    fn advance(&mut self, now: Instant, group: GroupId) {
-        let redundant = self.with_traffic(now, group, |replica, cx| {
-            replica.advance(cx);
-            !replica.is_steady(cx) && replica.may_be_dropped(cx)
+    fn advance(&mut self, now: Instant, slot: Slot) {
+        let advanced = self.with_traffic(now, slot, |replica, cx| {
+            let is_steady = replica.advance(cx);
+            (cx.group, !is_steady && replica.may_be_dropped(cx))
         });
-        if redundant == Some(true)
-            && let Some(layout) = self.durable_state.replica(group).map(|it| it.layout.clone())
+        if let Some((group, is_redundant)) = advanced
+            && (is_redundant || self.shutdown.is_some())
+        {
+            self.let_go(now, group, is_redundant);
+        }
+    }
+
+    /// Drops a copy that `is_redundant`, and notes the end of its handover.
+    #[cold]
+    fn let_go(&mut self, now: Instant, group: GroupId, is_redundant: bool) {
+        if is_redundant
+            && let Some(layout) =
+                self.durable_state.replica(group).map(|it| Layout::clone(&it.layout))
         {
             self.with(now, group, Replica::dissolve);
-            self.replicas.swap_remove(&group);
+            self.replicas.remove(group);
             self.record(Record::DropReplica(group));
             // The node may have been given another placement in the same group.
             self.follow(now, layout);
@@ -552,29 +615,26 @@ impl Node {
             self.shared.resync.set_limit(limit);
         }
         if limit.paused != before.paused {
-            self.replicas.keys().for_each(|group| self.shared.touched.push(*group));
+            self.replicas.iter_mut().for_each(|(slot, _)| self.shared.touched.push(slot));
         }
     }
 
+    #[inline]
     fn handle_changes(&mut self, now: Instant) {
-        for change in self.shared.connections.take_changes() {
-            self.handle_change(now, change);
+        if self.shared.connections.has_changes() {
+            for change in self.shared.connections.take_changes() {
+                self.handle_change(now, change);
+            }
         }
     }
-}
 
-impl Machine for Node {
-    type Input = NodeInput;
-    type Output = NodeOutput;
-
-    fn handle(&mut self, now: Instant, event: Event<NodeInput>) {
+    #[inline(never)]
+    fn handle_event(&mut self, now: Instant, event: Event<NodeInput>) {
         self.idleness.note_event(now, &event);
         let heard = self.shared.connections.handle(now, event);
         self.handle_changes(now);
         match heard {
-            Some(Heard::Group(peer, group, message)) => {
-                self.handle_message(now, peer, group, message)
-            }
+            Some(Heard::Group(..)) => unreachable!("such a message does not come this way"),
             Some(Heard::Tick) => self.handle_tick(now),
             Some(Heard::Local(input)) => {
                 self.handle_input(now, input);
@@ -583,7 +643,30 @@ impl Machine for Node {
             None => {}
         }
         while let Some(group) = self.shared.connections.next_woken() {
-            self.shared.touched.push(group);
+            self.replicas.slot_of(group).into_iter().for_each(|it| self.shared.touched.push(it));
+        }
+    }
+}
+
+impl Machine for Node {
+    type Input = NodeInput;
+    type Output = NodeOutput;
+
+    fn expect(&self, events: &[Event<NodeInput>]) {
+        self.warm(events);
+    }
+
+    fn handle(&mut self, now: Instant, event: Event<NodeInput>) {
+        // A message about a group is not passed through the connections, which would copy it twice.
+        let Event::Message(peer, Message::Group(group, message)) = event else {
+            return self.handle_event(now, event);
+        };
+        self.idleness.note_work(now);
+        self.shared.connections.notice_pause(now);
+        let is_heard = self.shared.connections.hear(peer, group, &message);
+        self.handle_changes(now);
+        if is_heard {
+            self.handle_message(now, peer, group, message);
         }
     }
 
@@ -594,17 +677,20 @@ impl Machine for Node {
     fn poll_groups(&mut self, now: Instant, most: usize, effects: &mut Vec<Effect<NodeOutput>>) {
         while let Some(group) = self.shutdown.as_mut().and_then(|it| it.begin_next(now)) {
             self.touch(now, group, |replica, _| replica.begin_shutdown());
+            if !self.replicas.has(group) {
+                self.let_go(now, group, false);
+            }
         }
-        if !self.shared.touched.is_empty() || self.shutdown.is_some() {
-            self.idleness.note_work(now);
+        if self.shutdown.is_some() {
+            self.idleness.keep_ticking(now);
         }
         for _ in 0..most {
-            let Some(group) = self.shared.touched.pop() else { break };
-            self.advance(now, group);
+            let Some(slot) = self.shared.touched.pop() else { break };
+            self.advance(now, slot);
         }
         self.shared.writes.bulk.begin_turn();
-        while let Some((group, class)) = self.shared.writes.next_turn(now) {
-            self.with_traffic(now, group, |replica, cx| replica.admit_writes(cx, class));
+        while let Some((slot, class)) = self.shared.writes.next_turn(now) {
+            self.with_traffic(now, slot, |replica, cx| replica.admit_writes(cx, class));
         }
         while let Some(group) = self.shared.resync.next_turn(now) {
             self.with(now, group, Replica::take_resync_turn);
@@ -623,6 +709,10 @@ impl Machine for Node {
 
     fn has_backlog(&self) -> bool {
         !self.shared.touched.is_empty() || self.shared.writes.bulk.has_used_its_turn()
+    }
+
+    fn due_heartbeats(&self, now: Instant, peers: &mut Vec<Peer>) {
+        self.shared.connections.due_heartbeats(now, peers);
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {

@@ -39,12 +39,13 @@ const FOUNDING: Duration = Duration::from_secs(2);
 /// Likewise for a starved member. An import is then what starves it.
 const STARVED_FOUNDING: Duration = Duration::from_secs(20);
 
-/// What a replica knows of one other copy of its shard.
+/// What a replica knows of one other copy of its shard. What a commit needs comes first.
+#[repr(C)]
 pub(super) struct PeerReplica {
     pub(super) placement: Placement,
+    pub(super) reached: Option<(View, Reached)>,
     /// The peer's latest status on the present connection.
     pub(super) peer_status: Option<PeerStatus>,
-    pub(super) reached: Option<(View, Reached)>,
     /// The view nonce that the peer used for the last view that we entered with it.
     pub(super) spent: Option<ViewNonce>,
     /// The peer's incarnation when we last heard from it as a member.

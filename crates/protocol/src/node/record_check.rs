@@ -27,9 +27,17 @@ impl DurableState {
 }
 
 impl DurableReplica {
+    #[inline(always)]
     pub(super) fn check(&self, step: &Step) -> Validity {
         match step {
+            Step::Append(_) => Ok(()),
             Step::Commit(index) => self.check_commit(*index),
+            _ => self.check_rare(step),
+        }
+    }
+
+    fn check_rare(&self, step: &Step) -> Validity {
+        match step {
             Step::Enter(_, tail) => {
                 let meet = self.log.contains(tail.base) && self.log.is_kept_by(tail);
                 require(meet, "the logs do not meet")

@@ -6,6 +6,7 @@ use super::DurableState;
 use crate::types::ids::{GroupId, VolumeId};
 use crate::types::time::Instant;
 use crate::types::traffic::{RequestCounts, TrafficSample};
+use crate::util::prefetch::prefetch;
 use crate::util::tables::UnorderedMap;
 use crate::wire::message::Request;
 
@@ -43,6 +44,11 @@ impl TrafficCounter {
             // The request has not been validated yet, so its length may be anything.
             counts.read_bytes = counts.read_bytes.saturating_add(extent.len);
         }
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self, group: GroupId, volume: VolumeId) {
+        self.counts.get(&(group, volume)).inspect(|it| prefetch(*it));
     }
 
     pub(super) fn take(&mut self, now: Instant) -> TrafficSample {

@@ -15,6 +15,7 @@ pub mod position;
 pub(crate) mod report;
 pub mod restores;
 pub mod resync;
+pub mod scope;
 pub mod scrub;
 pub mod slab;
 pub mod snapshot;

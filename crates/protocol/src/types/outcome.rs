@@ -87,6 +87,28 @@ pub enum Failure {
     SiteHeld,
     #[error("the change of reservations names a key or a kind that it must not")]
     BadReservation,
+    /// It names the entry that first asked that path's gateway. The host is told `Bounced`.
+    #[error("the host may have sent this before by another path")]
+    Unsettled(Index),
+    #[error("the gateway may not reach this volume")]
+    OutOfScope,
+}
+
+impl Failure {
+    /// Whether the log refuses a registered host's write only so that the host sends it again. That needs no fault.
+    pub(crate) fn is_bounce(self) -> bool {
+        use Failure::*;
+        matches!(self, Late(_) | OldStamp(_) | NotSeated | Unsettled(_))
+    }
+
+    /// Whether a registered host takes it for the end of its write. After any other it sends the write again.
+    pub fn ends_retries(self) -> bool {
+        use Failure::*;
+        matches!(
+            self,
+            Fenced(_) | TooManySeats | BadReservation | Lost | NoSpace | OutOfRange | InDoubt
+        )
+    }
 }
 
 impl Outcome {

@@ -91,6 +91,8 @@ pub struct Need {
     /// The most bytes that the rest takes on the joiner's disk, and those that are free there.
     pub room: u64,
     pub free: u64,
+    /// About how many bytes the joiner would free if it gave up what it has staged, if it may.
+    pub staged: u64,
     /// The bytes a second that hosts write, if they are at risk.
     pub write_rate: u64,
     pub is_comparing: bool,
@@ -116,6 +118,8 @@ pub enum Turn {
     Wait,
     /// The joiner's disk has too little room for the group, in all its lanes, even if no other wants any.
     NoRoom,
+    /// The same, and another group would fit if this one began again.
+    GiveBack,
 }
 
 /// The space that a source of version 19 asks its joiner to keep.

@@ -38,6 +38,12 @@ impl NodeTimes {
             });
         [queued, network, queue, journal, peer, save, queued + took + save]
     }
+
+    /// The stage `network` of a write that `took` so long to be answered.
+    pub(crate) fn transit(self, took: Duration) -> Duration {
+        let [_, network, ..] = self.of_write(Duration::ZERO, took, Duration::ZERO);
+        network
+    }
 }
 
 #[test]

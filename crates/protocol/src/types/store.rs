@@ -25,6 +25,12 @@ newtype! {
     QueryId(u64)
 }
 
+impl From<QueryId> for u64 {
+    fn from(QueryId(number): QueryId) -> u64 {
+        number
+    }
+}
+
 newtype! {
     /// Names the sectors of one [`Change::Keep`].
     KeptId(u64)

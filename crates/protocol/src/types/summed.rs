@@ -29,16 +29,22 @@ impl Sums {
     }
 
     fn new(sums: impl Iterator<Item = [u8; 8]>) -> Sums {
-        match SmallVec::<_, 8>::from_iter(sums)[..] {
-            [one] => Sums::One(one),
-            ref other => Sums::Other(other.into()),
-        }
+        Sums::from(&SmallVec::<_, 8>::from_iter(sums)[..])
     }
 
     pub(crate) fn all(&self) -> &[[u8; 8]] {
         match self {
             Sums::One(one) => std::slice::from_ref(one),
             Sums::Other(other) => other,
+        }
+    }
+}
+
+impl From<&[[u8; 8]]> for Sums {
+    fn from(sums: &[[u8; 8]]) -> Sums {
+        match sums {
+            [one] => Sums::One(*one),
+            other => Sums::Other(other.into()),
         }
     }
 }
@@ -170,7 +176,7 @@ impl<'de> Deserialize<'de> for Summed {
             Encoded::Zero(len) => Ok(piece(Content::Zero(len)).into()),
             Encoded::Lost(len) => Ok(piece(Content::Lost(len)).into()),
             Encoded::Summed(bytes, sums) => {
-                Summed::if_matching(data(bytes), Sums::new(sums.as_chunks().0.iter().copied()))
+                Summed::if_matching(data(bytes), Sums::from(sums.as_chunks().0))
                     .ok_or_else(|| D::Error::custom("there is not one checksum for each block"))
             }
         }

@@ -1,4 +1,4 @@
-//! The two encodings of one set of types. See `docs/formats.md`.
+//! The two encodings of one set of types. See `docs/dev/formats.md`.
 //!
 //! The **compact** one is postcard, which writes fields by position. It has no place for a field
 //! that is marked [`since_20`](super::since_20). The **tagged** one is MessagePack, which names every field and
@@ -6,16 +6,20 @@
 //! value several times longer, so that is compressed with LZ4.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use lz4_flex::block::{compress_into, decompress_into, get_maximum_output_size};
 use postcard::Error::{
     DeserializeBadEncoding, DeserializeUnexpectedEnd, SerializeSeqLengthUnknown,
 };
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::budget::{self, MESSAGE_MEMORY_MAX, UNMETERED_LEN_MAX};
+use super::decode::decode;
 use super::encode::encode;
+use super::settled::Encoded;
+use super::shapes;
 
 pub type Error = postcard::Error;
 
@@ -24,6 +28,9 @@ const MARK: [u8; 10] = [0xff; 10];
 
 /// The mark is followed by the length of the body, and by its length before it was compressed, or zero.
 const HEADER_LEN: usize = MARK.len() + 2 * size_of::<u32>();
+
+/// In place of the second length, it says that the body lists its names once.
+const NAMED_ONCE: usize = u32::MAX as usize;
 
 const UNCOMPRESSED_MAX: usize = 512;
 
@@ -45,6 +52,25 @@ impl Codec {
         match self {
             Codec::Compact => to_vec(value),
             Codec::Tagged => tagged(value),
+        }
+    }
+
+    /// The same for a large value that is stored often. It is several times quicker if tagged, and only
+    /// [`take`] and [`from_bytes`] read it. The `settled` values inside it are not encoded again.
+    pub(crate) fn encode_to_store<'a>(
+        self,
+        value: &impl Serialize,
+        settled: impl IntoIterator<Item = Encoded<'a>>,
+    ) -> Vec<u8> {
+        match self {
+            Codec::Compact => to_vec(value),
+            Codec::Tagged => {
+                let mut bytes =
+                    shapes::append(value, settled, vec![0; HEADER_LEN]).expect(ENCODABLE);
+                let header = header(bytes.len() - HEADER_LEN, NAMED_ONCE);
+                bytes[..HEADER_LEN].copy_from_slice(&header);
+                bytes
+            }
         }
     }
 
@@ -124,9 +150,15 @@ fn tagged(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn framed(body: &[u8], plain_len: usize) -> Vec<u8> {
-    let lengths =
-        [body.len(), plain_len].map(|it| u32::try_from(it).expect(ENCODABLE).to_le_bytes());
-    [&MARK[..], lengths.as_flattened(), body].concat()
+    [&header(body.len(), plain_len), body].concat()
+}
+
+fn header(len: usize, plain_len: usize) -> [u8; HEADER_LEN] {
+    let lengths = [len, plain_len].map(|it| u32::try_from(it).expect(ENCODABLE).to_le_bytes());
+    let mut header = [0; _];
+    header[..MARK.len()].copy_from_slice(&MARK);
+    header[MARK.len()..].copy_from_slice(lengths.as_flattened());
+    header
 }
 
 /// Decodes the value at the start of `bytes`, and returns the bytes that follow it. It fails if the
@@ -145,7 +177,7 @@ pub fn take_within<T: DeserializeOwned>(bytes: &[u8], budget: usize) -> Result<(
 #[inline]
 pub fn take_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Error> {
     match bytes.len() <= UNMETERED_LEN_MAX && Codec::of(bytes) == Codec::Compact {
-        true => postcard::take_from_bytes(bytes),
+        true => decode(bytes),
         false => take_within(bytes, MESSAGE_MEMORY_MAX),
     }
 }
@@ -166,6 +198,13 @@ pub fn from_bytes<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     }
 }
 
+/// For `deserialize_with`. Serde's own way makes a box first, and then copies that.
+pub(crate) fn shared<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Arc<T>, D::Error> {
+    T::deserialize(from).map(Arc::new)
+}
+
 #[inline(never)]
 fn take_tagged<T: DeserializeOwned>(bytes: &[u8], budget: usize) -> Result<(T, &[u8]), Error> {
     let (body, rest) = unframed(bytes, budget)?;
@@ -175,13 +214,15 @@ fn take_tagged<T: DeserializeOwned>(bytes: &[u8], budget: usize) -> Result<(T, &
 }
 
 /// The MessagePack of a tagged value, and the bytes that follow. With its names it may take twice the budget.
-fn unframed(bytes: &[u8], budget: usize) -> Result<(Cow<'_, [u8]>, &[u8]), Error> {
+pub(super) fn unframed(bytes: &[u8], budget: usize) -> Result<(Cow<'_, [u8]>, &[u8]), Error> {
     let (header, rest) = bytes.split_at_checked(HEADER_LEN).ok_or(DeserializeUnexpectedEnd)?;
     let lengths = header[MARK.len()..].as_chunks().0;
     let [len, plain_len] = [0, 1].map(|at| u32::from_le_bytes(lengths[at]) as usize);
     let (body, rest) = rest.split_at_checked(len).ok_or(DeserializeUnexpectedEnd)?;
     if plain_len == 0 {
         return Ok((body.into(), rest));
+    } else if (plain_len, budget) == (NAMED_ONCE, usize::MAX) {
+        return Ok((shapes::expand(body).ok_or(DeserializeBadEncoding)?.into(), rest));
     }
     let is_bounded = plain_len <= len * RATIO_MAX && plain_len / 2 <= budget.max(UNMETERED_LEN_MAX);
     let mut plain = is_bounded.then(|| vec![0; plain_len]).ok_or(DeserializeBadEncoding)?;
@@ -195,8 +236,6 @@ fn unframed(bytes: &[u8], budget: usize) -> Result<(Cow<'_, [u8]>, &[u8]), Error
 mod tests {
     use std::collections::BTreeMap;
     use std::fmt::Debug;
-
-    use serde::Deserialize;
 
     use super::*;
     use crate::util::since_20;
@@ -252,6 +291,13 @@ mod tests {
                 round_trip(codec, (vec![5_u64; 300], BTreeMap::from([((1, 2), seat(owners))])));
             }
         }
+    }
+
+    #[test]
+    fn a_value_with_its_names_listed_once_is_read_from_a_file_but_not_from_a_peer() {
+        let bytes = Codec::Tagged.encode_to_store(&seat(100), []);
+        assert_eq!(from_bytes(&bytes), Ok(seat(100)));
+        assert!(take_message::<New>(&bytes).is_err());
     }
 
     #[test]

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::ser;
 
 /// The longest encoding of an integer of 64 bits.
-const SHORT: usize = 10;
+pub(super) const SHORT: usize = 10;
 
 /// Room for all the fields of a write but its data.
 const GATHERED_MAX: usize = 192;
@@ -28,13 +28,14 @@ struct Gatherer<S> {
 }
 
 /// The top bit of a byte says that the number goes on.
-const MORE: u64 = 0x8080_8080_8080_8080;
+pub(super) const MORE: u64 = 0x8080_8080_8080_8080;
 
 /// Gives each seven of the low 56 bits a byte.
 fn spread(bits: u64) -> u64 {
-    let bits = bits & 0x0fff_ffff | (bits & 0x00ff_ffff_f000_0000) << 4;
-    let bits = bits & 0x0000_3fff_0000_3fff | (bits & 0x0fff_c000_0fff_c000) << 2;
-    bits & 0x007f_007f_007f_007f | (bits & 0x3f80_3f80_3f80_3f80) << 1
+    // To add a part so many more times moves it up.
+    let bits = bits & 0x0fff_ffff | bits >> 28 << 36 >> 4;
+    let bits = bits + (bits & 0x0fff_c000_0fff_c000) * 3;
+    bits + (bits & 0x3f80_3f80_3f80_3f80)
 }
 
 impl<S: FnMut(&[u8])> Gatherer<S> {
@@ -50,11 +51,19 @@ impl<S: FnMut(&[u8])> Gatherer<S> {
     /// Adds the first `len` of these bytes. To copy them all takes no loop.
     #[inline(always)]
     fn add<const N: usize>(&mut self, bytes: [u8; N], len: usize) {
-        if self.len > GATHERED_MAX {
-            self.pass_on(&[]);
+        match self.len {
+            at @ ..=GATHERED_MAX => {
+                self.bytes[at..at + N].copy_from_slice(&bytes);
+                self.len = at + len;
+            }
+            _ => self.add_afresh(bytes, len),
         }
-        self.bytes[self.len..self.len + N].copy_from_slice(&bytes);
-        self.len += len;
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn add_afresh<const N: usize>(&mut self, bytes: [u8; N], len: usize) {
+        self.pass_on(&bytes[..len]);
     }
 
     #[inline(always)]
@@ -65,19 +74,35 @@ impl<S: FnMut(&[u8])> Gatherer<S> {
         }
     }
 
+    #[inline(never)]
     fn long_number(&mut self, number: u64) {
+        let low = spread(number);
         match number >> 56 {
             0 => {
-                let low = spread(number);
-                let last = low.ilog2() / 8;
-                self.add((low | MORE & ((1 << (8 * last)) - 1)).to_le_bytes(), last as usize + 1)
+                let last = (low | 1).ilog2() / 8;
+                self.add((low | MORE & !(u64::MAX << (8 * last))).to_le_bytes(), last as usize + 1)
             }
-            // The top bit of the number is also the one that says that a tenth byte follows.
-            high => {
-                self.add((spread(number) | MORE).to_le_bytes(), 8);
-                self.add([high as u8, 1], 1 + (high >> 7) as usize)
-            }
+            high => self.longest_number(low | MORE, high as u8),
         }
+    }
+
+    /// The top bit of the number is also the one that says that a tenth byte follows.
+    #[inline(always)]
+    fn longest_number(&mut self, low: u64, high: u8) {
+        let at = self.len;
+        if at > GATHERED_MAX {
+            return self.longest_number_afresh(low, high);
+        }
+        self.bytes[at..at + 8].copy_from_slice(&low.to_le_bytes());
+        self.bytes[at + 8..at + SHORT].copy_from_slice(&[high, 1]);
+        self.len = at + 9 + usize::from(high >> 7);
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn longest_number_afresh(&mut self, low: u64, high: u8) {
+        self.pass_on(&[]);
+        self.longest_number(low, high);
     }
 
     #[inline(always)]

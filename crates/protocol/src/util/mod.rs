@@ -2,11 +2,16 @@
 
 pub mod budget;
 pub mod codec;
+mod decode;
 mod encode;
 pub mod prefetch;
 pub(crate) mod queue_map;
 pub(crate) mod ready_queue;
 pub(crate) mod rng;
 pub mod series;
+pub(crate) mod settled;
+mod shapes;
+pub(crate) mod shareable;
 pub mod since_20;
+pub(crate) mod sorted_map;
 pub mod tables;

@@ -7,7 +7,7 @@ use std::ops::{Index, IndexMut};
 const SLACK: usize = 64;
 
 /// The room that an empty table keeps.
-const KEPT: usize = 16;
+const KEPT: usize = 128;
 
 /// A sorted map. A key is found without a search if the keys after it have been consecutive, and the
 /// entries of a burst lie together in memory.
@@ -33,6 +33,10 @@ impl<K: Copy + Into<u64>, V> Series<K, V> {
 
     pub fn is_empty(&self) -> bool {
         self.len == 0
+    }
+
+    pub fn has_memory(&self) -> bool {
+        self.entries.capacity() > 0
     }
 
     #[inline]
@@ -114,6 +118,16 @@ impl<K: Copy + Into<u64>, V> Series<K, V> {
 
     pub fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = (&K, &mut V)> {
         self.entries.iter_mut().filter_map(|(key, value)| Some((&*key, value.as_mut()?)))
+    }
+}
+
+impl<K, V> IntoIterator for Series<K, V> {
+    type Item = (K, V);
+    type IntoIter = std::vec::IntoIter<(K, V)>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        let entries = self.entries.into_iter().filter_map(|(key, value)| Some((key, value?)));
+        Vec::from_iter(entries).into_iter()
     }
 }
 

@@ -38,6 +38,12 @@ pub struct Heartbeat {
     pub(crate) plea: Duration,
     /// Whether the last connection between the two ended with a pause of the sender.
     pub(crate) follows_pause: bool,
+    /// Whether it is routine, so that it need not wake its receiver. This and the next are not sent.
+    #[serde(skip)]
+    pub(crate) may_wait: bool,
+    /// How long it has lain unread at its receiver. That only corrects measurements, and no lease rests on it.
+    #[serde(skip)]
+    pub(crate) waited_micros: u32,
 }
 
 /// What the pace of a path means for the copies at its ends.

@@ -29,6 +29,7 @@ use crate::types::resync::{
     Attempt, Basis, ChunkId, Lineage, Need, ResumePoint, RoomVerdict, RoomWanted, StagingId, Turn,
     Unchanged,
 };
+use crate::types::scope::Pass;
 use crate::types::scrub::LostSectors;
 use crate::types::snapshot::{Bitmaps, SnapshotMark};
 use crate::types::stages::NodeTimes;
@@ -85,6 +86,19 @@ impl Message {
             | Message::Ping(_) => Channel::Data,
         }
     }
+
+    /// Whether it may lie unread until its receiver [looks for it](crate::Machine::due_heartbeats), or another
+    /// message follows it on its channel. Only the sender knows that.
+    pub fn may_wait(&self) -> bool {
+        matches!(self, Message::Heartbeat(heartbeat) | Message::CalmHeartbeat { heartbeat, .. } if heartbeat.may_wait)
+    }
+
+    /// Notes that it has lain unread for so long.
+    pub fn note_wait(&mut self, waited: Duration) {
+        if let Message::Heartbeat(heartbeat) | Message::CalmHeartbeat { heartbeat, .. } = self {
+            heartbeat.waited_micros = waited.as_micros().try_into().unwrap_or(u32::MAX);
+        }
+    }
 }
 
 /// A message about one group.
@@ -125,7 +139,7 @@ pub enum GroupMessage {
     TailLimits(ConfigId, Vec<TailLimit>),
     Progress(Progress),
     Announcement(Box<Announcement>, Named),
-    /// Asks for the last report or announcement again, in full.
+    /// Asks for the last report or announcement again, in full. A gateway shows its passes again.
     Repeat,
 
     // Between a member and a witness or a stale copy. A request is answered once, unless a newer one replaces it.
@@ -158,6 +172,12 @@ pub enum GroupMessage {
     Needs(Vec<Need>),
     /// The answer about this joiner, whenever it changes.
     Turn(NodeId, Turn),
+
+    /// A member asks a gateway to tell the log whether a registered host still has this path after this entry.
+    Inquiry(Grant, Index),
+
+    /// A gateway shows those of a shard before it says anything else of that, and each new one as it gets it.
+    Pass(Box<Pass>),
 }
 
 impl GroupMessage {
@@ -246,6 +266,7 @@ pub enum Request {
     Describe(VolumeId),
     /// It must be numbered before `expires` on the receiver's clock, or not at all.
     Write {
+        #[serde(deserialize_with = "crate::util::codec::shared")]
         write: Arc<Write>,
         expires: Instant,
         /// A reading of that clock. The write lands on one that has arrived since only if its gateway agrees.
@@ -270,6 +291,25 @@ pub enum Request {
     Reservations(VolumeId, FencingToken),
     /// A [`LocalRead`](Request::LocalRead) if the group's layout says so, and otherwise a plain read.
     DatedRead(VolumeId, Extent, FencingToken, Instant),
+}
+
+impl Request {
+    /// It may be a snapshot's image.
+    pub(crate) fn volume(&self) -> VolumeId {
+        match self {
+            Request::Write { write, .. } => write.volume,
+            Request::Change { update, .. } => update.volume,
+            Request::Read(volume, ..)
+            | Request::Map(volume, ..)
+            | Request::Describe(volume)
+            | Request::Date(volume)
+            | Request::LocalRead(volume, ..)
+            | Request::MapWritten(volume, ..)
+            | Request::Flush(volume, _)
+            | Request::Reservations(volume, _)
+            | Request::DatedRead(volume, ..) => *volume,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -569,6 +609,8 @@ pub enum ViewMessage {
     Version(Version),
     /// Asks the sequencer to log an [`Entry::Cut`].
     Cut(Site),
+    /// Asks for each [`Reached`] at once, for some seconds. See `node/view/acks.rs`.
+    Await,
 }
 
 /// The steps by which shards agree on an instant, in order. See `node/view/snapshot.rs`.
@@ -695,4 +737,6 @@ pub enum ResyncMessage {
     LastWrites(Vec<LastWritesEdit>),
     /// From the source, which waits for room. The joiner frees all that it can.
     LacksRoom,
+    /// From the source. The joiner frees its staged layer, and answers `Unrelated`.
+    GiveBack,
 }

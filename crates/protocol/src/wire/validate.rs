@@ -59,6 +59,7 @@ impl GroupMessage {
         let may_send = match self {
             GroupMessage::Watch { .. }
             | GroupMessage::Acknowledged(..)
+            | GroupMessage::Pass(_)
             | GroupMessage::Answer(..) => {
                 matches!(sender, Peer::Gateway(_))
             }
@@ -95,6 +96,7 @@ impl GroupMessage {
             | GroupMessage::Reply(..)
             | GroupMessage::Ask(_, _)
             | GroupMessage::RollCall(_)
+            | GroupMessage::Inquiry(_, _)
             | GroupMessage::Active { .. }
             | GroupMessage::TailLimits(..)
             | GroupMessage::Withdraw
@@ -120,6 +122,7 @@ impl Validate for GroupMessage {
             GroupMessage::Watch { site: _, cut_off_in: _ }
             | GroupMessage::Ask(_, _)
             | GroupMessage::RollCall(_)
+            | GroupMessage::Inquiry(_, _)
             | GroupMessage::Answer(_, _)
             | GroupMessage::Snapshot(_, _, _)
             | GroupMessage::Withdraw
@@ -127,6 +130,7 @@ impl Validate for GroupMessage {
             | GroupMessage::Receipt
             | GroupMessage::Turn(_, _)
             | GroupMessage::Probe => Ok(()),
+            GroupMessage::Pass(pass) => pass.validate(),
             GroupMessage::Needs(needs) => {
                 per_copy(needs)?;
                 let bytes = needs.iter().flat_map(|it| [it.left, it.copied, it.write_rate]);
@@ -228,6 +232,7 @@ impl Validate for ViewMessage {
             | ViewMessage::Answer(_, _)
             | ViewMessage::Deleted(_)
             | ViewMessage::Cut(_)
+            | ViewMessage::Await
             | ViewMessage::Rescrub => Ok(()),
             ViewMessage::Append(index, entry) => index.validate().and(entry.validate()),
             ViewMessage::Reached(Reached { durable, committed }) => {
@@ -293,6 +298,7 @@ impl Validate for ResyncMessage {
             }
             ResyncMessage::AskRoom
             | ResyncMessage::LacksRoom
+            | ResyncMessage::GiveBack
             | ResyncMessage::Delayed
             | ResyncMessage::MapPartStored
             | ResyncMessage::Readmit(_)

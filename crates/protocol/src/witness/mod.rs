@@ -785,6 +785,10 @@ impl Machine for Witness {
         self.has_received || !self.pending.is_empty()
     }
 
+    fn due_heartbeats(&self, now: Instant, peers: &mut Vec<Peer>) {
+        self.nodes.connections.due_heartbeats(now, peers);
+    }
+
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
         self.nodes.connections.take_rejections()
     }

@@ -39,7 +39,7 @@ impl Scene {
         scene.cluster.run_for(1000);
         scene.layout = Layout { revision: 2, founded: true, ..scene.layout };
         for node in scene.cluster.all_nodes() {
-            scene.cluster.tell(node, NodeInput::Layout(scene.layout.clone()));
+            scene.cluster.tell(node, NodeInput::Layout(scene.layout.clone().into()));
         }
         scene.heal();
         scene

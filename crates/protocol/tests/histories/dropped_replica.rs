@@ -17,7 +17,7 @@ fn a_witness_with_an_old_disk_does_not_go_back_to_a_replaced_configuration() {
         let (placements, vacating) = (placements.to_vec(), vacating.to_vec());
         let layout = Layout { revision, placements, vacating, founded: true, ..layout() };
         for node in [moved, target] {
-            cluster.tell(peer(node), NodeInput::Layout(layout.clone()));
+            cluster.tell(peer(node), NodeInput::Layout(layout.clone().into()));
         }
     };
 

@@ -24,7 +24,7 @@ fn stuck_survivor(groups: u64) -> Cluster {
         let (group, volumes) = (GroupId(group.into()), vec![volume]);
         let layout = Layout { group, revision: 2, volumes, ..Layout::clone(first) };
         for node in NODES {
-            cluster.tell(node, NodeInput::Layout(layout.clone()));
+            cluster.tell(node, NodeInput::Layout(layout.clone().into()));
         }
     }
     cluster.run_for(1000);

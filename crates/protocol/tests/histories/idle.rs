@@ -14,11 +14,14 @@ fn steps_at_rest(cluster: &mut Cluster) -> usize {
 }
 
 #[test]
-fn a_node_rests_only_while_it_has_no_work_and_its_disk_owes_it_nothing() {
+fn a_node_rests_only_while_it_has_little_work_and_its_disk_owes_it_nothing() {
     let mut cluster = Cluster::in_sync();
     cluster.run_for(5000);
     assert_eq!(steps_at_rest(&mut cluster), 20);
     cluster.write(Site::B, 0..8, 1);
+    assert_eq!(steps_at_rest(&mut cluster), 20);
+    (0..200).for_each(|sector| _ = cluster.submit(Site::A, sector..sector + 1, 1));
+    cluster.run_for(50);
     assert_eq!(steps_at_rest(&mut cluster), 0);
 
     cluster.set_sync_time(A, 600);

@@ -2,6 +2,7 @@
 //! to particular sectors, which the simulator cannot arrange.
 
 mod bad_memory;
+mod brief_splits;
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
@@ -14,7 +15,9 @@ mod grants;
 mod growth;
 mod hung_recorder;
 mod idle;
+mod in_flight;
 mod last_count;
+mod late_acks;
 mod locks;
 mod maintenance;
 mod many_scrubs;
@@ -26,6 +29,7 @@ mod one_trip;
 mod pacing;
 mod passed_over;
 mod paused_gateway;
+mod probes;
 mod read_trips;
 mod refill;
 mod repairs;

@@ -1,18 +1,21 @@
 //! A survivor's write waits for one trip to a recorder, whatever other writes are waiting.
 
 use twinsite_protocol::gateway::Tag;
-use twinsite_protocol::node::NodeInput;
+use twinsite_protocol::node::{NodeInput, Record, Step};
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 use twinsite_protocol::types::layout::ResyncLimit;
 use twinsite_protocol::witness::WitnessInput;
 
-use crate::cluster::{A, B, Cluster, SPARE_A, SPARE_B, WITNESS};
+use crate::cluster::{A, B, Cluster, Process, SPARE_A, SPARE_B, WITNESS};
 
 const SURVIVOR: Peer = Peer::Node(A);
 
 /// Site a has won a split, has taken one write, and will not resync site b.
 fn split() -> Cluster {
-    let mut cluster = Cluster::in_sync();
+    split_of(Cluster::in_sync())
+}
+
+fn split_of(mut cluster: Cluster) -> Cluster {
     cluster.tell(
         A,
         NodeInput::ResyncLimit(ResyncLimit {
@@ -61,6 +64,64 @@ fn so_is_a_stale_copy() {
     cluster.run_for(3000);
     cluster.stop(WITNESS);
     ten_writes_succeed_in_one_trip(&mut cluster, Peer::Node(B));
+}
+
+/// Each site has two copies. The link is back after a split, and both stale copies are recorders.
+fn with_two_stale_copies() -> Cluster {
+    let (mut cluster, all) = (Cluster::in_sync(), [A, B, SPARE_A, SPARE_B]);
+    cluster.place(&all, &[]);
+    cluster.await_members(&all);
+    let mut cluster = split_of(cluster);
+    cluster.heal_link();
+    cluster.run_for(3000);
+    cluster
+}
+
+#[test]
+fn while_a_witness_answers_one_stale_copy_saves_each_position_and_the_other_soon_has_the_last() {
+    let mut cluster = with_two_stale_copies();
+    let saved_at = |cluster: &Cluster, node| {
+        let position = |record| match record {
+            Record::Step(_, Step::Watermark(_, position)) => Some(position),
+            _ => None,
+        };
+        Vec::from_iter(cluster.disk(Peer::Node(node)).into_iter().filter_map(position))
+    };
+    let before = [B, SPARE_B].map(|it| saved_at(&cluster, it).len());
+    (0..40).for_each(|sector| cluster.write(Site::A, sector..sector + 1, 7));
+    cluster.run_for(600);
+    let [one, other] = [B, SPARE_B].map(|it| saved_at(&cluster, it));
+    let saves = one.len() + other.len() - before[0] - before[1];
+    assert!((40..80).contains(&saves), "{saves} saves");
+    assert_eq!(one.last(), other.last());
+}
+
+/// The recorders that are held keep their connections, as those do whose disks have hung.
+#[test]
+fn any_one_of_three_recorders_will_do() {
+    let recorders = [WITNESS, Peer::Node(B), Peer::Node(SPARE_B)];
+    for (answering, millis) in recorders.into_iter().zip([100, 100, 600]) {
+        let mut cluster = with_two_stale_copies();
+        cluster.write(Site::A, 0..1, 7);
+        for held in recorders.into_iter().filter(|it| *it != answering) {
+            [A, SPARE_A].into_iter().for_each(|it| cluster.hold_notes(held, Peer::Node(it)));
+        }
+        let tag = cluster.submit(Site::A, 1..2, 7);
+        cluster.run_for(millis);
+        assert_eq!(cluster.outcome(tag), Some(true), "{answering:?}");
+    }
+}
+
+#[test]
+fn with_no_witness_both_stale_copies_are_told_at_once() {
+    for (held, answering) in [(B, SPARE_B), (SPARE_B, B)] {
+        let mut cluster = with_two_stale_copies();
+        cluster.stop(WITNESS);
+        cluster.run_for(3000);
+        let paths = [(held, A), (held, SPARE_A), (answering, SPARE_A)];
+        paths.into_iter().for_each(|(from, to)| cluster.hold_notes(from.peer(), to.peer()));
+        ten_writes_succeed_in_one_trip(&mut cluster, answering.peer());
+    }
 }
 
 /// That many are in flight at 250,000 a second and 11 ms.

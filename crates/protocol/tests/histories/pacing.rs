@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use twinsite_protocol::node::{Record, StagingStep, Step};
+use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::Site;
 
-use crate::cluster::{A, B, Cluster, SPARE_B};
+use crate::cluster::{A, B, Cluster, Process, SPARE_B};
 
 #[test]
 fn a_move_that_one_site_outpaces_ends_and_starves_neither_site() {
@@ -81,4 +83,23 @@ fn nothing_is_hashed_for_a_joiner_that_has_no_data() {
     cluster.place(&[A, SPARE_B], &[]);
     cluster.await_members(&[A, SPARE_B]);
     assert!(cluster.holds(SPARE_B, 0..40_000, 1));
+}
+
+#[test]
+fn a_resync_begins_with_chunks_of_one_block_unless_either_node_is_starved() {
+    for (starved, blocks) in [(None, 1), (Some(A), 8), (Some(B), 8)] {
+        let mut cluster = Cluster::in_sync();
+        cluster.cut_link();
+        cluster.run_for(3000);
+        cluster.write(Site::A, 0..512, 1);
+        starved.into_iter().for_each(|node| cluster.starve(node, 450));
+        cluster.heal_link();
+        cluster.await_members(&[A, B]);
+        let first = cluster.disk(B.peer()).into_iter().find_map(|record| match record {
+            Record::Step(_, Step::Staging(StagingStep::Chunk { pieces, .. })) => Some(pieces),
+            _ => None,
+        });
+        let bytes: u64 = first.iter().flatten().map(|it| it.extent().len).sum();
+        assert_eq!(bytes, blocks * BLOCK, "{starved:?}");
+    }
 }

@@ -26,7 +26,7 @@ fn with(placements: &[Placement]) -> Layout {
 
 fn tell_all(cluster: &mut Cluster, layout: &Layout) {
     for placement in layout.placements.iter().chain(&layout.vacating) {
-        cluster.tell(Peer::Node(placement.node), NodeInput::Layout(layout.clone()));
+        cluster.tell(Peer::Node(placement.node), NodeInput::Layout(layout.clone().into()));
     }
 }
 
@@ -376,7 +376,7 @@ fn no_limit_discards_an_entry_that_a_later_view_has_only_adopted() {
     cluster.cut(&[peer(0)], &others);
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
     let second = Layout { revision: 2, founded: true, volumes, ..first.clone() };
-    cluster.tell(peer(0), NodeInput::Layout(second));
+    cluster.tell(peer(0), NodeInput::Layout(second.into()));
     let before = cluster.newest_config().id;
     let has_accepted = |it: &Cluster, node| {
         it.has_pledged(peer(node), |step| matches!(step, AcceptorStep::Accept(_)))
@@ -406,7 +406,7 @@ fn promote_a_copy_that_left_before_its_sibling(meanwhile: impl Fn(&mut Cluster))
     cluster.cut(&[peer(0)], &[peer(1), peer(2), WITNESS]);
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
     let second = Layout { revision: 2, founded: true, volumes, ..first.clone() };
-    cluster.tell(peer(0), NodeInput::Layout(second));
+    cluster.tell(peer(0), NodeInput::Layout(second.into()));
     cluster.run_until("it is removed", |it| !it.newest_config().has(NodeId(0)));
     meanwhile(&mut cluster);
     [1, 2].into_iter().for_each(|node| cluster.stop(peer(node)));

@@ -21,7 +21,7 @@ fn fail_in_stages(cut_off: &[Peer]) {
     let placements = cluster.newest_config().members.to_vec();
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
     let layout = Layout { revision: 2, founded: true, placements, volumes, ..layout() };
-    NODES.into_iter().for_each(|node| cluster.tell(node, NodeInput::Layout(layout.clone())));
+    NODES.into_iter().for_each(|node| cluster.tell(node, NodeInput::Layout(layout.clone().into())));
     cluster.run_until("they commit an entry", |it| !it.live_status(B0).unwrap().volumes.is_empty());
     cluster.stop(A0);
     cluster.stop(A1);
@@ -140,7 +140,7 @@ fn no_log_is_chosen_after_a_restart_without_the_link_if_a_newer_one_is_offered()
         let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
         let layout = Layout { revision: 2, founded: true, placements, volumes, ..layout() };
         cluster.cut(&NODES, &[WITNESS, STANDBY]);
-        cluster.tell(A0, NodeInput::Layout(layout));
+        cluster.tell(A0, NodeInput::Layout(layout.into()));
         let has_it = |it: &Cluster, node| it.live_status(node).unwrap().volumes.len() == 1;
         cluster.run_until("the entry has committed", |it| has_it(it, A0));
         for (node, disk) in NODES.into_iter().zip(before).filter(|(node, _)| *node != intact) {
@@ -167,7 +167,7 @@ fn known_issue_sites_that_restart_without_the_link_wait_if_each_has_a_shorter_lo
     let layout = Layout { revision: 2, founded: true, placements, volumes, ..layout() };
     nodes.iter().for_each(|node| cluster.hold_notes(*node, WITNESS));
     nodes.iter().for_each(|node| cluster.hold_notes(*node, STANDBY));
-    nodes.iter().for_each(|node| cluster.tell(*node, NodeInput::Layout(layout.clone())));
+    nodes.iter().for_each(|node| cluster.tell(*node, NodeInput::Layout(layout.clone().into())));
     cluster.run_for(100);
     nodes.iter().for_each(|node| cluster.stop(*node));
     for (index, node) in nodes.iter().enumerate() {

@@ -32,7 +32,7 @@ pub(crate) fn commit(cluster: &mut Cluster) {
     let volume = |id| VolumeSpec { id: VolumeId(id), shard: ShardIndex(0), size: 4096 };
     let volumes = (0..wanted).map(volume).collect();
     let layout = Layout { revision: 1 + wanted, founded: true, volumes, ..layout() };
-    cluster.tell(A, NodeInput::Layout(layout));
+    cluster.tell(A, NodeInput::Layout(layout.into()));
     cluster.run_until("the entry has committed", |it| count(it) == wanted);
 }
 
@@ -342,7 +342,7 @@ fn two_runs_that_supersede_each_other_do_not_both_commit() {
             let volume = VolumeSpec { id: VolumeId(run as u64), shard: ShardIndex(0), size: 4096 };
             let layout = Layout { revision: 2, founded: true, volumes: vec![volume], ..layout() };
             if round >= turn as usize % 5 {
-                cluster.tell(A, NodeInput::Layout(layout));
+                cluster.tell(A, NodeInput::Layout(layout.into()));
             }
             cluster.run_for(turn);
             has_committed[run] |= !cluster.live_status(A).unwrap().volumes.is_empty();
@@ -875,7 +875,7 @@ fn a_listed_recorder_that_its_old_layout_lacks_is_waited_for() {
     for node in [A, B, C] {
         cluster.restart_on(node, Vec::new());
     }
-    [A, B].into_iter().for_each(|node| cluster.tell(node, NodeInput::Layout(layout())));
+    [A, B].into_iter().for_each(|node| cluster.tell(node, NodeInput::Layout(layout().into())));
     cluster.run_until("both serve", |it| it.serving_nodes() == [A, B]);
     cluster.tell(
         A,
@@ -890,12 +890,14 @@ fn a_listed_recorder_that_its_old_layout_lacks_is_waited_for() {
     let old = cluster.disk(A);
 
     let replaced = Layout { revision: 2, founded: true, placements, ..layout() };
-    [A, C].into_iter().for_each(|node| cluster.tell(node, NodeInput::Layout(replaced.clone())));
+    [A, C]
+        .into_iter()
+        .for_each(|node| cluster.tell(node, NodeInput::Layout(replaced.clone().into())));
     cluster.run_for(2000);
     cluster.stop(WITNESS);
     cluster.run_for(2000);
     let volumes = vec![VolumeSpec { id: VolumeId(0), shard: ShardIndex(0), size: 4096 }];
-    cluster.tell(A, NodeInput::Layout(Layout { revision: 3, volumes, ..replaced }));
+    cluster.tell(A, NodeInput::Layout(Layout { revision: 3, volumes, ..replaced }.into()));
     cluster
         .run_until("the entry has committed", |it| it.live_status(A).unwrap().volumes.len() == 1);
 

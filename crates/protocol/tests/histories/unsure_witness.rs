@@ -104,7 +104,7 @@ fn a_copy_that_is_down_or_empty_does_not() {
     assert_waits(&mut cluster);
     cluster.restart_on(B, Default::default());
     let founded = Layout { founded: true, ..layout() };
-    cluster.tell(B, NodeInput::Layout(founded));
+    cluster.tell(B, NodeInput::Layout(founded.into()));
     assert_waits(&mut cluster);
     assert!(cluster.live_status(B).is_some());
 }

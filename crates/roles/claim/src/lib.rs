@@ -1,4 +1,4 @@
-//! `twinsite claim`, and the hook for [`libvirt`] that is built on it.
+//! `twinsite claim`, and the hook and the keeper for [`libvirt`] that are built on it.
 //!
 //! A claim is an option of the NBD handshake. So whoever may use a volume may claim it, with the same
 //! address and certificate, and no manager takes part.

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, CredentialRole, CredentialView, IssueCredential};
+use twinsite_api::admin::{AllowGateway, Client, CredentialRole, CredentialView, IssueCredential};
 use twinsite_identity::joining::Parts;
 
 use crate::confirm::Confirmation;
@@ -27,6 +27,21 @@ pub enum Command {
     },
     /// Have every process refuse all certificates with this name, for good. It may be a gateway's or a host's.
     Revoke(Revoke),
+    /// Say what a gateway reaches beside the volumes that are attached to it. With no flag, that is nothing.
+    Allow(Allow),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Allow {
+    gateway: Name,
+    /// The volumes of these NVMe hosts, or hosts with certificates. 'db-*' stands for all that begin so.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// Every volume, as `serve_unattached` needs.
+    #[arg(long, conflicts_with = "hosts")]
+    all_volumes: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 #[derive(Debug, clap::Args)]
@@ -70,7 +85,25 @@ pub(crate) fn run(client: &Client, command: Command) -> anyhow::Result<()> {
         Command::Issue(args) => issue(client, args),
         Command::List { format } => list(client, format),
         Command::Revoke(args) => revoke(client, args),
+        Command::Allow(args) => allow(client, args),
     }
+}
+
+fn allow(
+    client: &Client,
+    Allow { gateway, hosts, all_volumes, format }: Allow,
+) -> anyhow::Result<()> {
+    let request = AllowGateway { all_volumes, hosts: hosts.into_iter().collect() };
+    let scope = client.allow_gateway(&gateway, &request)?;
+    format.print(&scope, |it| match some_of(it.unheard.iter().map(String::as_str)) {
+        none if none.is_empty() => format!("{gateway} reaches {}.", it.reaches),
+        names => format!(
+            "{gateway} reaches {}. These learn that when they reach a manager: {names}.",
+            it.reaches
+        ),
+    })?;
+    ensure!(scope.is_enforced, "some process has not saved that; see the logs, and run this again");
+    Ok(())
 }
 
 fn list(client: &Client, format: Format) -> anyhow::Result<()> {
@@ -78,10 +111,15 @@ fn list(client: &Client, format: Format) -> anyhow::Result<()> {
     let cells = |it: &CredentialView| {
         let end = it.expires.as_deref().map_or("-".into(), date);
         let end = if it.revoked { "revoked".into() } else { end };
-        [it.name.clone(), it.rights.clone().unwrap_or("-".into()), end]
+        [
+            it.name.clone(),
+            it.rights.clone().unwrap_or("-".into()),
+            end,
+            it.reaches.clone().unwrap_or("-".into()),
+        ]
     };
     format.print(&json!({"credentials": all}), |_| {
-        table(["NAME", "ROLE", "EXPIRES"], all.iter().map(cells))
+        table(["NAME", "ROLE", "EXPIRES", "REACHES"], all.iter().map(cells))
     })
 }
 

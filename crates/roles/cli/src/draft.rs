@@ -11,6 +11,8 @@ use twinsite_nbd_client::{Export, Gateway};
 use twinsite_protocol::types::fence::Access;
 use twox_hash::XxHash3_64;
 
+use crate::relay::relay;
+
 const SECTOR: usize = 512;
 
 /// A batch is under way at once. It has at most so many requests and bytes.
@@ -26,15 +28,25 @@ pub(crate) struct Draft<'a> {
     pub access: Access,
 }
 
+pub(crate) struct Filled {
+    /// What an earlier run had not written already.
+    pub written_bytes: u64,
+    /// That of all the data.
+    pub digest: Digest,
+}
+
+/// Pieces of data, each with its offset.
+type Batch = Vec<(u64, Vec<u8>)>;
+
 impl Draft<'_> {
-    /// `feed` must give the data in the order of its offsets. Returns the bytes that had to be written.
+    /// `feed` must give the data in the order of its offsets.
     pub(crate) fn fill(
         &self,
         client: &Client,
         gateway: &Gateway,
         exists: bool,
         feed: impl FnOnce(&mut Filler) -> Result<()>,
-    ) -> Result<u64> {
+    ) -> Result<Filled> {
         // While it is shared, this process does not become its holder.
         let (&Draft { name, group, size_bytes, .. }, access) = (self, Access::Shared);
         match exists {
@@ -47,17 +59,17 @@ impl Draft<'_> {
             })?,
         };
         let export = gateway.open_shared(name.as_str(), "restore")?;
-        let mut filler = Filler {
-            export,
-            is_resumed: exists,
-            queue: Vec::new(),
-            queued_bytes: 0,
-            written_bytes: 0,
+        let (mut target, mut digest) =
+            (Target { export, is_resumed: exists, written_bytes: 0 }, Digest::default());
+        let gather = |send: &mut dyn FnMut(Batch) -> Result<()>| {
+            let mut filler =
+                Filler { send, digest: &mut digest, queue: Vec::new(), queued_bytes: 0 };
+            feed(&mut filler)?;
+            filler.flush()
         };
-        feed(&mut filler)?;
-        filler.flush()?;
+        relay(gather, |batch| target.write(batch))?;
         client.set_volume(name, &SetVolume { access: self.access })?;
-        Ok(filler.written_bytes)
+        Ok(Filled { written_bytes: target.written_bytes, digest })
     }
 
     pub(crate) fn publish(&self, client: &Client, name: &Name) -> Result<VolumeView> {
@@ -73,17 +85,16 @@ impl Draft<'_> {
     }
 }
 
-pub(crate) struct Filler {
-    export: Export,
-    /// If so, it may have some of the data already.
-    is_resumed: bool,
-    queue: Vec<(u64, Vec<u8>)>,
+pub(crate) struct Filler<'a> {
+    send: &'a mut dyn FnMut(Batch) -> Result<()>,
+    digest: &'a mut Digest,
+    queue: Batch,
     queued_bytes: u64,
-    written_bytes: u64,
 }
 
-impl Filler {
+impl Filler<'_> {
     pub(crate) fn add(&mut self, offset: u64, data: &[u8]) -> Result<()> {
+        self.digest.add(offset, data);
         match self.queue.last_mut() {
             Some((at, earlier))
                 if *at + earlier.len() as u64 == offset
@@ -103,7 +114,20 @@ impl Filler {
     }
 
     fn flush(&mut self) -> Result<()> {
-        let mut queue = std::mem::take(&mut self.queue);
+        self.queued_bytes = 0;
+        (self.send)(std::mem::take(&mut self.queue))
+    }
+}
+
+struct Target {
+    export: Export,
+    /// If so, it may have some of the data already.
+    is_resumed: bool,
+    written_bytes: u64,
+}
+
+impl Target {
+    fn write(&mut self, mut queue: Batch) -> Result<()> {
         if self.is_resumed {
             let ranges = Vec::from_iter(queue.iter().map(|(at, data)| *at..at + data.len() as u64));
             let mut found = self.export.read(&ranges)?.into_iter();
@@ -111,7 +135,6 @@ impl Filler {
             // The earlier run wrote in the same order, so it got no further.
             self.is_resumed = queue.is_empty();
         }
-        self.queued_bytes = 0;
         self.written_bytes += queue.iter().map(|(_, data)| data.len() as u64).sum::<u64>();
         self.export.write(&queue)
     }
@@ -124,11 +147,11 @@ fn is_full(requests: usize, bytes: u64) -> bool {
 /// Gives `take` all that does not read as zeros, in order.
 pub(crate) fn read_data(
     mut export: Export,
-    mut take: impl FnMut(u64, Vec<u8>) -> Result<()>,
+    mut take: impl FnMut(Batch) -> Result<()>,
 ) -> Result<()> {
     let (mut batch, mut bytes, mut at) = (Vec::<Range<u64>>::new(), 0, 0);
     let mut read = |export: &mut Export, batch: Vec<Range<u64>>| {
-        export.read(&batch)?.into_iter().zip(batch).try_for_each(|(data, it)| take(it.start, data))
+        take(batch.iter().map(|it| it.start).zip(export.read(&batch)?).collect())
     };
     while at < export.size {
         for (run, is_zeros) in export.map(at..export.size)? {
@@ -154,10 +177,13 @@ pub(crate) struct Digest(u64);
 impl Digest {
     pub(crate) fn of(export: Export) -> Result<Digest> {
         let mut digest = Digest::default();
-        read_data(export, |offset, data| {
-            digest.add(offset, &data);
-            Ok(())
-        })?;
+        relay(
+            |send| read_data(export, send),
+            |batch| {
+                batch.iter().for_each(|(offset, data)| digest.add(*offset, data));
+                Ok(())
+            },
+        )?;
         Ok(digest)
     }
 

@@ -13,8 +13,10 @@ mod doctor;
 mod draft;
 mod events;
 mod group;
+mod guests;
 mod hosts;
 mod import;
+mod labels;
 mod limit;
 mod load_balancing;
 mod maintenance;
@@ -22,12 +24,14 @@ pub mod node;
 mod output;
 mod progress;
 mod registration;
+mod relay;
 mod resync;
 mod schedule;
 mod selection;
 mod size;
 mod snapshot;
 mod status;
+mod support_bundle;
 mod target;
 mod text_block;
 mod top;
@@ -51,6 +55,15 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
+    /// List the guests of libvirt that are paused, fenced or yet to be started, and what to do with each.
+    Guests {
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Gather the status, the events, and this machine's settings and logs into one file.
+    ///
+    /// It has no keys, no tokens and no hosts' data. It does have names and addresses.
+    SupportBundle(support_bundle::Args),
     /// Manage groups: the volumes of a group always fail over together.
     Group(group::Args),
     /// Manage volumes.
@@ -99,6 +112,8 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Status(args) => status::run(&client()?, args),
         Command::Doctor { format } => doctor::run(&client()?, format),
+        Command::Guests { format } => guests::run(&client()?, format),
+        Command::SupportBundle(args) => support_bundle::run(target, args),
         Command::Group(args) => group::run(&client()?, args),
         Command::Volume(args) => volume::run(target, &client()?, args),
         Command::Capacity(args) => capacity::run(&client()?, args),

@@ -15,7 +15,8 @@ use crate::output::{Format, table};
 /// second, and a host that has no path waits instead of getting errors.
 const PATIENCE: &str = "--keep-alive-tmo=2 --reconnect-delay=1 --ctrl-loss-tmo=-1";
 
-const NO_PORTAL: &str = "no gateway listens for NVMe/TCP; set `nvme` in the gateways' settings";
+const NO_PORTAL: &str = "no gateway listens for NVMe/TCP and may serve this host; set `nvme` in the gateways' settings, \
+                         and run `twinsite credential allow GATEWAY --hosts NAMES` for each";
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -99,7 +100,7 @@ fn quoted(text: &str) -> String {
 }
 
 pub(crate) fn list(hosts: &[HostView]) -> String {
-    let rows = hosts.iter().map(|HostView { name, nqn, site, from }| {
+    let rows = hosts.iter().map(|HostView { name, nqn, site, from, .. }| {
         let from = Vec::from_iter(from.iter().map(IpAddr::to_string)).join(", ");
         let proof = if from.is_empty() { "its secret".to_owned() } else { from };
         [name.to_string(), site.to_string(), proof, nqn.clone()]

@@ -31,6 +31,9 @@ pub(crate) enum Command {
         #[arg(long, value_parser = seconds, default_value = "0s")]
         lock_for: u64,
         /// Let its snapshots be deleted early, the oldest first, while a node has no space free.
+        // Writes then go on where they would get `ENOSPC`. It is off because a flood of bad writes would
+        // erase the snapshots from before it. Turn it on for those that matter less than the writes. See
+        // `journal/snapshots-on-facts.md`.
         #[arg(long)]
         gives_way: bool,
     },

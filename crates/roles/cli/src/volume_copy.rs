@@ -1,9 +1,8 @@
 //! `twinsite volume copy`. It reads a snapshot and writes a new volume through a gateway, as any host could.
 
 use std::path::PathBuf;
-use std::sync::mpsc::sync_channel;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use twinsite_api::Name;
 use twinsite_api::admin::{Client, VolumeView};
@@ -15,9 +14,6 @@ use crate::output::Format;
 use crate::progress::{self, BAR};
 use crate::volume::{AccessArg, parse_snapshot};
 use crate::{Target, size};
-
-/// So many pieces, of up to 1 MiB, are read ahead of the writing.
-const PIECES_AHEAD: usize = 64;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -49,24 +45,35 @@ pub(crate) fn run(target: &Target, client: &Client, args: Args, format: Format) 
     );
     let address = gateway.map_or_else(|| target.lab_gateway(&serving), Ok)?;
     let gateway = Gateway { address: &address, certificates: certificates.as_deref() };
-    let source = gateway.open(&export)?;
+    let source = gateway.open(&export).or_else(|error| {
+        // An older gateway takes the id for a part of the name.
+        let knows_no_ids = gateway.open(&format!("{volume}@{snapshot}")).is_ok()
+            && gateway.open(&export).is_err()
+            && lasting_export(client, &volume, &snapshot)? == export;
+        ensure!(
+            !knows_no_ids,
+            "the gateway at {address} is older than 0.5, and cannot serve a copy; upgrade it, or give another with --gateway"
+        );
+        Err(error)
+    })?;
 
     let task = XxHash3_64::oneshot(format!("{export} {group} {name}").as_bytes());
     let draft_name: Name = format!("copying-{task:016x}").parse()?;
     let exists = client.volumes(Some(&group))?.iter().any(|it| it.name == draft_name);
     let draft =
         Draft { name: &draft_name, group: &group, size_bytes: source.size, access: access.into() };
-    let (bar, mut digest) = (progress::bar(format, BAR, source.size), Digest::default());
+    let bar = progress::bar(format, BAR, source.size);
     bar.set_message(format!("Copying {volume}@{snapshot}"));
     let again = |what| format!("{what}, and is called {draft_name} (run this again to go on)");
-    (draft.fill(client, &gateway, exists, |filler| copy(source, filler, &mut digest, &bar)))
+    let filled = (draft.fill(client, &gateway, exists, |filler| copy(source, filler, &bar)))
         .with_context(|| again(format!("volume {name} is incomplete")))?;
 
     // A rollback or a promotion may have taken back what was written.
     bar.set_message(format!("Reading {name} back"));
     let found = gateway.open(draft_name.as_str()).and_then(Digest::of);
     ensure!(
-        found.with_context(|| again(format!("volume {name} cannot be read back")))? == digest,
+        found.with_context(|| again(format!("volume {name} cannot be read back")))?
+            == filled.digest,
         "volume {draft_name} has been changed meanwhile (run this again, and if that does not help, delete it first)"
     );
     drop(bar);
@@ -87,19 +94,11 @@ fn lasting_export(client: &Client, volume: &Name, snapshot: &Name) -> Result<Str
     Ok(format!("{volume}@{snapshot}~{id}"))
 }
 
-fn copy(source: Export, filler: &mut Filler, digest: &mut Digest, bar: &ProgressBar) -> Result<()> {
-    let (sender, pieces) = sync_channel(PIECES_AHEAD);
-    std::thread::scope(|scope| {
-        let reader = scope.spawn(move || {
-            draft::read_data(source, |offset, data| {
-                digest.add(offset, &data);
-                sender.send((offset, data)).map_err(|_| anyhow!("the writing has ended"))
-            })
-        });
-        pieces.into_iter().try_for_each(|(offset, data)| {
-            bar.set_position(offset);
-            filler.add(offset, &data)
-        })?;
-        reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+fn copy(source: Export, filler: &mut Filler, bar: &ProgressBar) -> Result<()> {
+    draft::read_data(source, |batch| {
+        batch.iter().try_for_each(|(offset, data)| {
+            bar.set_position(*offset);
+            filler.add(*offset, data)
+        })
     })
 }

@@ -23,6 +23,16 @@ pub(crate) async fn await_manager(
         return Ok(());
     }
     tracing::warn!("an earlier release used this folder, so the manager is awaited: {ROUTE}");
+    inquire_while(address, credential, in_force, || in_force.is_behind()).await
+}
+
+/// Asks the manager which version is in force, again and again. The manager counts the caller as heard.
+pub(crate) async fn inquire_while(
+    address: &str,
+    credential: &Credential,
+    in_force: &InForce,
+    mut is_held: impl FnMut() -> bool,
+) -> anyhow::Result<()> {
     let inquiry = Arc::new(VersionInquiry::new(&Contact {
         address: address.to_owned(),
         credential: credential.clone(),
@@ -33,7 +43,7 @@ pub(crate) async fn await_manager(
     loop {
         let inquiry = inquiry.clone();
         tokio::task::spawn_blocking(move || inquiry.ask()).await?;
-        if !in_force.is_behind() {
+        if !is_held() {
             return Ok(());
         }
         tokio::time::sleep(PAUSE).await;

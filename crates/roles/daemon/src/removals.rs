@@ -3,10 +3,12 @@
 use std::io;
 use std::path::Path;
 
+use tokio::sync::watch;
 use twinsite_api::sync::{KnownRemovals, SavedRemovals};
 use twinsite_identity::Credential;
 use twinsite_net::Revocations;
 use twinsite_protocol::types::ids::Peer;
+use twinsite_protocol::types::scope::Scopes;
 
 use crate::{checksummed, format_12};
 
@@ -24,10 +26,29 @@ pub(crate) fn load(
     load_with(dir, credential, |save| save())
 }
 
+/// The same for a node, which also follows what the gateways may reach.
+pub(crate) fn load_with_scopes(
+    dir: &Path,
+    credential: &Credential,
+) -> io::Result<(KnownRemovals, Revocations, watch::Receiver<Scopes>)> {
+    let (scopes, followed) = watch::channel(Scopes::default());
+    open(dir, credential, scopes, |save| save())
+        .map(|(known, revocations)| (known, revocations, followed))
+}
+
 /// Like [`load`], but each save is carried out by `run`.
 pub(crate) fn load_with(
     dir: &Path,
     credential: &Credential,
+    run: impl Fn(Save) -> io::Result<()> + Send + Sync + 'static,
+) -> io::Result<(KnownRemovals, Revocations)> {
+    open(dir, credential, watch::Sender::default(), run)
+}
+
+fn open(
+    dir: &Path,
+    credential: &Credential,
+    scopes: watch::Sender<Scopes>,
     run: impl Fn(Save) -> io::Result<()> + Send + Sync + 'static,
 ) -> io::Result<(KnownRemovals, Revocations)> {
     let (path, revocations) = (dir.join(FILE), Revocations::default());
@@ -40,10 +61,12 @@ pub(crate) fn load_with(
         tracing::warn!("ignored {}, which was saved under another authority", path.display());
     }
     credential.revoked().add(&durable.revoked);
+    scopes.send_replace(durable.scopes.clone());
     revocations.set(durable.enforced.removed_nodes().map(Peer::Node));
     let (enforced, credential) = (revocations.clone(), credential.clone());
     let known = KnownRemovals::new(durable, move |removals| {
         credential.revoked().add(&removals.revoked);
+        scopes.send_replace(removals.scopes.clone());
         enforced.set(removals.enforced.removed_nodes().map(Peer::Node));
         let (path, credential, removals) = (path.clone(), credential.clone(), removals.clone());
         run(Box::new(move || checksummed::save(&path, &(credential.authorities(), removals))))

@@ -11,7 +11,9 @@ use twinsite_identity::{Identity, Role, secret};
 use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_settings::{Check, GatewaySettings, NodeEntry, NodeSettings, Peers};
 
-use crate::machine::{Machine, address, listener, make_folder_for, settings_text, write_secret};
+use crate::machine::{
+    Machine, Metrics, address, listener, make_folder_for, settings_text, write_secret,
+};
 
 const NODES_MAX: i64 = 64;
 
@@ -27,6 +29,8 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u16).range(1..=NODES_MAX))]
     nodes: Option<u16>,
     /// Have the new nodes encrypt their disks, each with a master key beside its credential.
+    // A disk alone then reveals nothing. It is off because a node that has lost its key cannot start. Turn
+    // it on if a disk may leave your hands. See `journal/encryption-at-rest.md`.
     #[arg(long, requires = "nodes")]
     encrypt: bool,
     /// Run a gateway, as every hypervisor does.
@@ -44,6 +48,8 @@ pub struct Args {
     /// A site's copies are kept in different racks. [default: as for the machine's other nodes]
     #[arg(long)]
     rack: Option<Name>,
+    #[command(flatten)]
+    metrics: Metrics,
     #[command(flatten)]
     machine: Machine,
 }
@@ -101,6 +107,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     });
     // A node shares the machine's cores with the others that it knows of when it first starts.
     let peers = Peers { nodes: newcomers.iter().filter_map(|it| it.entry.clone()).collect() };
+    let new = Vec::from_iter(newcomers.iter().map(|it| it.process.clone()));
     for Newcomer { process, holder, credential, settings, .. } in newcomers {
         write_secret(&machine.credential(&process), &credential)?;
         write_secret(&machine.own_file(&process, "peers.toml"), &peers.text())?;
@@ -108,6 +115,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         println!("{} has joined.", holder.name());
     }
     enrolled?;
+    machine.turn_on(&args.metrics, &new)?;
     machine.start(&Vec::from_iter(machine.joined().into_iter().filter(|it| !removed.contains(&it))))
 }
 

@@ -20,15 +20,16 @@ export function svg(tag, attributes, ...children) {
 
 export const withAttributes = (element, attributes) => fill(element, attributes, []);
 
-/** Keeps the children that have not changed, so that a selection in them survives an update. */
+/** Keeps the elements that have not changed, so that a selection, a click or the focus survives an update. */
 export function show(parent, ...children) {
   const wanted = children.flat().filter(Boolean);
   wanted.forEach((child, index) => {
-    const old = parent.children[index];
+    const old = parent.childNodes[index];
     if (!old) parent.append(child);
-    else if (!old.isEqualNode(child)) old.replaceWith(child);
+    else if (!old.cloneNode().isEqualNode(child.cloneNode())) old.replaceWith(child);
+    else if (!old.isEqualNode(child)) show(old, [...child.childNodes]);
   });
-  while (parent.children.length > wanted.length) parent.lastElementChild.remove();
+  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
 }
 
 /** Sets what is between backticks as code. */

@@ -22,11 +22,8 @@ export function span(seconds) {
   return `${Math.floor(whole / 3600)} h ${Math.floor(whole / 60) % 60} min`;
 }
 
-/** In the browser's time zone, with the date unless it is today. */
+/** In UTC, as the manager's messages and the command line have it, and with the date unless that is today's. */
 export function time(when) {
-  const date = new Date(when);
-  const clock = date.toLocaleTimeString("en-GB");
-  if (date.toDateString() === new Date().toDateString()) return clock;
-  const year = date.getFullYear() === new Date().getFullYear() ? undefined : "numeric";
-  return `${date.toLocaleDateString("en-GB", { day: "numeric", month: "short", year })} ${clock}`;
+  const [[day, clock], [today]] = [new Date(when), new Date()].map((it) => it.toISOString().split("T"));
+  return `${day === today ? "" : `${day} `}${clock.slice(0, 8)}Z`;
 }

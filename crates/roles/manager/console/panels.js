@@ -1,4 +1,4 @@
-// What is wrong, who is serving, what is at risk, and what has happened.
+// What is wrong, who is serving, what is at risk, and how the resync is going.
 
 import { byId, html, prose, show, withAttributes } from "./dom.js";
 import { byteRate, bytes, count, latency, plural, span, time } from "./format.js";
@@ -17,30 +17,30 @@ const LINK_WORDS = {
 
 export function render(overview) {
   const planned = new Set(overview.maintenance.map((it) => it.name));
-  const [a, b] = overview.map.sites.map((it, index) => site(it, overview.totals.serving[index], overview.totals.groups, planned));
+  const [a, b] = overview.map.sites.map((it, index) => site(it, overview.totals.serving[index], overview.totals.groups, overview.states.unknown, planned));
   show(byId("notices"), overview.notices.map(notice));
   show(byId("sites"), a, between(overview.map, planned), b);
   show(byId("risk"), html("h2", "Data at risk"), risk(overview));
   show(byId("resync"), html("h2", "Resync"), resync(overview));
-  show(byId("events"), overview.events.map(event));
 }
 
 const notice = ({ severity, title, advice }) => html(`div.notice.${severity}`, html("strong", title), prose(advice));
 
-function site({ site, nodes, gateways }, serving, groups, planned) {
+function site({ site, nodes, gateways }, serving, groups, unknown, planned) {
   const heard = (processes) => processes.filter((it) => it.condition !== "silent").length;
   const ifDown = nodes.some((it) => planned.has(it.name)) ? "warning" : "critical";
-  const tone = heard(nodes) === 0 || (serving === 0 && groups > 0) ? ifDown : serving < groups ? "warning" : "good";
+  const lacksGateways = heard(gateways) < Math.max(gateways.length, 1);
+  const tone = heard(nodes) === 0 || (serving === 0 && groups > 0) ? ifDown : serving < groups || lacksGateways ? "warning" : "good";
   const all = [...nodes, ...gateways];
   const listed = all.filter((it) => it.condition !== "up" || all.length <= PROCESSES_LISTED);
   const card = html(
     "div.card.site",
     html(`h2.${site}`, `Site ${site}`),
-    html(`div.figure.${tone}`, heard(all) ? `Serves ${count(serving)} of ${plural(groups, "group")}` : "Silent"),
+    html(`div.figure.${tone}`, heard(all) ? `Serves ${unknown && serving < groups ? "at least " : ""}${count(serving)} of ${plural(groups, "group")}` : "Silent"),
     html(
       "div.muted",
-      `${heard(nodes)} of ${plural(nodes.length, "node")} and `,
-      `${heard(gateways)} of ${plural(gateways.length, "gateway")} heard from`,
+      `${heard(nodes)} of ${plural(nodes.length, "node")}`,
+      gateways.length ? ` and ${heard(gateways)} of ${plural(gateways.length, "gateway")} heard from` : " heard from, and no gateway is known",
     ),
     html("div.processes", listed.map((it) => process(it, planned))),
   );
@@ -73,10 +73,13 @@ function between({ link: measured, sites, witnesses }, planned) {
   return html("div.between", withAttributes(cable, { id: "link" }), toA, withAttributes(witness, { id: "witness" }), toB);
 }
 
-function risk({ totals, map, now }) {
+function risk({ totals, map, states, now }) {
   const exposed = ["a", "b"].map((site, index) => ({ site, ...totals.at_risk[index] })).filter((it) => it.groups);
   if (exposed.length === 0 && map.link.state === "unknown") {
     return [html("div.figure.idle", "Unknown"), html("p.muted", "Nothing is heard from either site.")];
+  }
+  if (exposed.length === 0 && states.unknown) {
+    return [html("div.figure.idle", "Unknown"), html("p.muted", `The manager does not hear all the copies of ${plural(states.unknown, "group")}.`)];
   }
   if (exposed.length === 0) {
     return [html("div.figure.good", "None"), html("p.muted", "No acknowledged write is known to be at one site only.")];
@@ -92,7 +95,10 @@ function risk({ totals, map, now }) {
   return [html("div.figure.critical", sum ? `At least ${bytes(sum)}` : "Uncounted"), ...exposed.map(detail)];
 }
 
-function resync({ totals, resync_control: control }) {
+/** The most that the present resyncs have had to copy. The bytes of a group that has finished leave the totals. */
+let backlog = 0;
+
+function resync({ totals, states, resync_control: control }) {
   const { phases, remaining_bytes: left, copied_bytes: copied, bytes_per_second: pace, seconds_left } = totals.resync;
   const orders = [
     control.paused && "paused by the operator",
@@ -101,26 +107,21 @@ function resync({ totals, resync_control: control }) {
   ];
   const remarks = (...parts) => html("p.muted", [...parts, ...orders].filter(Boolean).join(" · "));
   if (Object.keys(phases).length === 0) {
-    const behind = totals.groups - totals.states["in-sync"];
+    backlog = 0;
+    const behind = totals.groups - (states["in-sync"] ?? 0) - (states.unknown ?? 0);
+    if (behind === 0 && states.unknown) return [html("div.figure.idle", "Unknown"), remarks("The manager cannot tell which copies are current")];
     if (behind === 0) return [html("div.figure.good", "Nothing to copy"), remarks("Every copy is current")];
     return [html("div.figure.warning", "Waiting"), remarks(`${plural(behind, "group")} will catch up once their nodes are in reach`)];
   }
-  // The bytes of a group that has finished are no longer counted, so progress is measured in groups.
-  const [done, catchingUp] = [totals.states["in-sync"], Object.values(phases).reduce((sum, groups) => sum + groups)];
+  backlog = Math.max(backlog, copied + left);
   const outlook = seconds_left === null ? "time left unknown" : `about ${span(seconds_left)} left`;
   return [
     html("div.figure.warning", `${phases.comparing ? "At least " : ""}${bytes(left)} to go, ${outlook}`),
-    withAttributes(html("progress"), { value: done + (catchingUp * copied) / (copied + left || 1), max: totals.groups }),
+    withAttributes(html("progress"), { value: backlog - left, max: backlog || 1 }),
     remarks(
-      `${count(done)} of ${plural(totals.groups, "group")} in sync`,
+      `${count(totals.states["in-sync"])} of ${plural(totals.groups, "group")} in sync`,
       pace > 0 && byteRate(pace),
       ...Object.entries(phases).map(([phase, groups]) => `${count(groups)} ${phase.replace("-", " ")}`),
     ),
   ];
-}
-
-function event({ at, kind, group, winner, by, message, others }) {
-  const tone = kind === "warning" ? ".critical" : winner ? ".warning" : "";
-  const whom = (group ?? kind) + (others ? ` and ${count(others)} more` : "");
-  return html("li", html("time", time(at)), html(`strong${tone}`, whom), html("p", prose(message), by && `, by ${by}`));
 }

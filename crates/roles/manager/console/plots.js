@@ -17,14 +17,28 @@ const PLOTS = [
 ];
 
 let points = [];
+/** The time of the latest overview, and where the pointer is, as a share of a plot's time. */
+let latest, pointer;
 
 export const query = () => ({ after: points.at(-1)?.at ?? 0 });
 
 export function render({ now, points: news }) {
   points = [...points, ...news].filter((point) => point.at > now - WINDOW_MAX_MS);
-  const start = Math.min(points[0]?.at ?? now, now - WINDOW_MIN_MS);
-  show(byId("plots"), PLOTS.map((it) => plot(it, start, now)));
+  latest = now;
+  draw();
 }
+
+function draw() {
+  const start = Math.min(points[0]?.at ?? latest, latest - WINDOW_MIN_MS);
+  show(byId("plots"), PLOTS.map((it) => plot(it, start, latest)));
+}
+
+function point({ type, target, clientX }) {
+  const box = type === "pointermove" && target.closest("svg")?.getBoundingClientRect();
+  pointer = box ? Math.max(0, (((clientX - box.left) / box.width) * WIDTH - LEFT) / (WIDTH - LEFT)) : undefined;
+  draw();
+}
+for (const type of ["pointermove", "pointerleave"]) byId("plots").addEventListener(type, point);
 
 function plot({ title, unit, lines, logarithmic, base = 10 }, start, now) {
   const series = Object.entries(lines).flatMap(([name, read], rank) =>
@@ -39,20 +53,25 @@ function plot({ title, unit, lines, logarithmic, base = 10 }, start, now) {
   const x = (at) => LEFT + ((WIDTH - LEFT) * (at - start)) / (now - start);
   const y = (value) => BOTTOM - (BOTTOM - TOP) * share(value);
   const label = (x, y, anchor, text) => svg("text", { x, y, "text-anchor": anchor }, text);
+  // The legend has the values at the pointer, or else the latest.
+  const read = start + (now - start) * (pointer ?? 1);
+  const index = points.findLastIndex((it) => it.at <= read && read - it.at < GAP_MS);
   const picture = svg(
     "svg",
     { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title },
     ticks.map((tick) => svg("line", { x1: LEFT, x2: WIDTH, y1: y(tick), y2: y(tick) })),
     ticks.map((tick) => label(LEFT - 5, y(tick) + 3, "end", unit(tick))),
     label(LEFT, HEIGHT - 2, "start", time(start)),
-    label(WIDTH, HEIGHT - 2, "end", "now"),
+    label(x((start + now) / 2), HEIGHT - 2, "middle", time((start + now) / 2)),
+    label(WIDTH, HEIGHT - 2, "end", time(now)),
+    pointer !== undefined && svg("line", { class: "pointer", x1: x(read), x2: x(read), y1: TOP, y2: BOTTOM }),
     series.map(({ classes, values }) => svg("path", { class: classes.join(" "), d: outline(values, x, y) })),
   );
   const key = ({ name, classes, values }) => {
-    const latest = now - points.at(-1)?.at < GAP_MS ? values.at(-1) : null;
-    return html(["span", ...classes].join("."), `${name} `, html("b", latest === null ? "–" : unit(latest)));
+    const value = values[index] ?? null;
+    return html(["span", ...classes].join("."), `${name} `, html("b", value === null ? "–" : unit(value)));
   };
-  return html("div.card.plot", html("h2", title), picture, html("div.legend", series.map(key)));
+  return html("div.card.plot", html("h2", title, pointer !== undefined && ` at ${time(read)}`), picture, html("div.legend", series.map(key)));
 }
 
 function outline(values, x, y) {

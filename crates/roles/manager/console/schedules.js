@@ -1,10 +1,11 @@
 // The list of schedules, the late ones first. It is hidden while there are none.
 
 import { byId, html } from "./dom.js";
+import { opener } from "./figures.js";
 import { count, time } from "./format.js";
 import { pager } from "./pager.js";
 
-const list = pager("schedule-", "schedule", {});
+const list = pager("schedule-", "schedule");
 export const { onChange, query } = list;
 
 export function render({ schedules }) {
@@ -15,8 +16,8 @@ export function render({ schedules }) {
 function row([{ name, group, snapshots, next, late }, rule]) {
   return html(
     "tr",
-    html("td", name),
-    html("td.muted", group),
+    html("td.name", name),
+    html("td.name.muted", opener("group", group)),
     html("td", rule),
     html("td.number", count(snapshots)),
     html("td", time(next), late && " ", late && html("span.pill.warning", "late")),

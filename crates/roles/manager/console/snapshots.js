@@ -1,12 +1,13 @@
 // The list of snapshots, the newest first. It is hidden while there are none.
 
 import { byId, html } from "./dom.js";
+import { opener } from "./figures.js";
 import { bytes, plural, time } from "./format.js";
 import { pager } from "./pager.js";
 
 const TONES = { ready: "good", creating: "idle", "given-up": "warning" };
 
-const list = pager("snapshot-", "snapshot", {});
+const list = pager("snapshot-", "snapshot");
 export const { onChange, query } = list;
 
 export function render({ snapshots }) {
@@ -21,8 +22,8 @@ function row({ name, group, created, state, used_bytes, locked_until, before_rol
   ];
   return html(
     "tr",
-    html("td", name),
-    html("td.muted", group),
+    html("td.name", name),
+    html("td.name.muted", opener("group", group)),
     html("td", created ? time(created) : "unknown"),
     html("td.number", bytes(used_bytes)),
     html("td", html(`span.pill.${TONES[state]}`, state.replace("-", " ")), locked_until && ` locked until ${time(locked_until)}`),

@@ -1,41 +1,37 @@
-// The list of volumes, with the busiest first unless another order is chosen.
+// The list of volumes. Unless another order is chosen, those at risk come first, and then the busiest.
 
-import { byId, html, show } from "./dom.js";
-import { byteRate, bytes, latency, rate } from "./format.js";
+import { html } from "./dom.js";
+import { holder, opener, trafficCells, used } from "./figures.js";
+import { bytes, plural } from "./format.js";
 import { pager } from "./pager.js";
 
-const list = pager("volume-", "volume", { order: "busiest" });
+const list = pager("volume-", "volume");
 export const { onChange, query } = list;
 
-const ORDERS = { busiest: "Busiest", largest: "Most data", name: "By name" };
-const orders = Object.entries(ORDERS).map(([order, words]) => ({ order, button: html(`button.${order}`, words) }));
-show(byId("volume-orders"), orders.map(({ button }) => button));
-for (const { order, button } of orders) button.addEventListener("click", () => list.choose({ order }));
+export const render = ({ volumes }) => list.render(volumes, row);
 
-export function render({ volumes }) {
-  for (const { order, button } of orders) button.setAttribute("aria-pressed", order === list.chosen.order);
-  list.render(volumes, row);
-}
-
-function row({ name, group, size_bytes, used_bytes, writes_per_s, reads_per_s, bytes_per_s, write_latency, open_at, pending, clone_of, limits: [own, shared] }) {
-  const busy = (value, unit) => html("td.number", value >= 0.05 ? unit(value) : "–");
+function row({ name, group, group_state, size_bytes, used_bytes, figures, open_at, hosts, holders, fenced, pending, clone_of, limits: [own, shared] }) {
+  const alarms = [
+    group_state === "unavailable" && "its group is unavailable",
+    group_state === "unknown" && "its group's state is unknown",
+    fenced.length && "a writer has been fenced",
+  ];
   const notes = [
+    holders.length > 1 ? `${holders.length} seats are held` : holders.map(holder).join(),
     open_at.length && `open at ${open_at.join(", ")}`,
-    clone_of && `clone of ${clone_of}`,
     own && `limited to ${own}`,
     shared && `its group is limited to ${shared}`,
+    hosts.length && `attached to ${hosts.length > 2 ? plural(hosts.length, "host") : hosts.join(" and ")}`,
+    clone_of && `clone of ${clone_of}`,
     pending && "change pending",
   ];
   return html(
     "tr",
-    html("td", name),
-    html("td.muted", group),
-    html("td.number", used_bytes === null ? "unknown" : bytes(used_bytes)),
+    html("td.name", opener("volume", name)),
+    html("td.name.muted", opener("group", group)),
+    html("td.number", used(used_bytes)),
     html("td.number", bytes(size_bytes)),
-    busy(writes_per_s, rate),
-    busy(reads_per_s, rate),
-    busy(Math.round(bytes_per_s), byteRate),
-    html("td.number", write_latency ? latency(write_latency.p99_seconds) : "–"),
-    html("td", html("p", notes.filter(Boolean).join(" · "))),
+    trafficCells(figures),
+    html("td", html("p.critical", alarms.filter(Boolean).join(" · ")), html("p", notes.filter(Boolean).join(" · "))),
   );
 }

@@ -1,7 +1,7 @@
 //! The errors that the API returns. Each message tells the operator what to do next.
 
 use twinsite_api::Name;
-use twinsite_api::admin::Preference;
+use twinsite_api::admin::{LABELS_MAX, Preference};
 use twinsite_protocol::types::extent::{SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::witness::PromotionRefused;
@@ -9,6 +9,7 @@ use twinsite_protocol::witness::PromotionRefused;
 use crate::catalog::CatalogError;
 use crate::ops::host_sets::HOSTS_MAX;
 use crate::ops::resync::CAP_MIN;
+use crate::rules::lineage::DEPTH_MAX;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Error {
@@ -25,6 +26,10 @@ pub(crate) enum Error {
          a gateway that has yet to start, add --unheard"
     )]
     UnheardHost(Name),
+    #[error(
+        "no gateway or host is called {0}, and no volume of these groups has had that name attached"
+    )]
+    NothingToFence(Name),
     #[error(
         "no gateway is called {host}; did you mean {gateway}? If the name is right, add --unheard"
     )]
@@ -52,6 +57,19 @@ pub(crate) enum Error {
     AdminRequired,
     #[error("this credential is limited to the groups {0}, and the request reaches beyond them")]
     BeyondReach(String),
+    #[error("host {0} was not registered by a credential with the same groups as this one")]
+    ForeignHost(Name),
+    #[error(
+        "host {host} was registered by a credential that is limited to the groups {groups}, and may \
+         use no other; register it again under another name"
+    )]
+    HostBeyondReach { host: Name, groups: String },
+    #[error("a group or a volume has at most {LABELS_MAX} labels")]
+    TooManyLabels,
+    #[error("the API has no such path; `/v1/openapi.json` lists those that it has")]
+    NoSuchPath,
+    #[error("this path does not take that method; see `/v1/openapi.json`")]
+    WrongMethod,
     #[error("that is not the id of a command; the error of one whose outcome is unknown names it")]
     NoSuchCommand,
     #[error(
@@ -120,6 +138,11 @@ pub(crate) enum Error {
          full or failing disk, or take out less at once"
     )]
     MaintenanceWouldStop(String),
+    #[error(
+        "nothing was changed: the certificate of {0} has expired, so a process that is stopped could \
+         not connect again; renew it first"
+    )]
+    ExpiredBeforeMaintenance(String),
     #[error("the maintenance goes on, because {0}; repeat this later, or add --now")]
     NotBack(String),
     #[error(
@@ -134,9 +157,9 @@ pub(crate) enum Error {
     UnfitSite { group: Name, site: Site },
     #[error(
         "nothing was changed: site {site} has no further node in service with room for a copy of \
-         group {group}; add one, or see `twinsite capacity`"
+         group {group}{kind}; add one, or see `twinsite capacity`"
     )]
-    NoNodeForCopy { group: Name, site: Site },
+    NoNodeForCopy { group: Name, site: Site, kind: &'static str },
 
     #[error("group {0} already exists; choose another name")]
     GroupExists(Name),
@@ -201,9 +224,15 @@ pub(crate) enum Error {
     Shrink { volume: Name, size: u64 },
     #[error(
         "each copy of each shard needs a node of its own, which is {needed} in site {site}, but \
-         it has {configured}; add nodes, or ask for fewer copies or shards"
+         it has {configured}; add nodes, wait for those that have just joined, or ask for fewer \
+         copies or shards"
     )]
     TooFewNodes { site: Site, needed: usize, configured: usize },
+    #[error(
+        "new copies in site {site} go only to nodes that encrypt, of which {needed} are needed and \
+         {encrypting} in service; give more nodes a master key and an empty folder"
+    )]
+    TooFewEncrypt { site: Site, needed: usize, encrypting: usize },
     #[error("{name} is node {id} of site {site}; a new node needs a name and an id of its own")]
     NodeExists { name: String, id: u32, site: Site },
     #[error(
@@ -216,10 +245,10 @@ pub(crate) enum Error {
     )]
     NodeRemoved(String),
     #[error(
-        "{node} cannot be drained: group {group} needs {needed} other node(s) in site {site}; \
+        "{node} cannot be drained: group {group} needs {needed} other node(s) in site {site}{kind}; \
          add a node first"
     )]
-    NowhereToGo { node: Name, group: Name, site: Site, needed: usize },
+    NowhereToGo { node: Name, group: Name, site: Site, needed: usize, kind: &'static str },
     #[error(
         "{node} still has copies of {copies} group(s), and is not lost; run `twinsite node drain \
          {node}` and `twinsite wait settled` first"
@@ -460,8 +489,11 @@ pub(crate) enum Error {
     VolumeGivenUp(Name),
     #[error("volume {volume} is newer than snapshot {snapshot}, which does not have it")]
     NotInSnapshot { volume: Name, snapshot: Name },
-    #[error("clones depend on snapshot {snapshot} of group {group}: {clones}; delete those first")]
-    SnapshotHasClones { group: Name, snapshot: Name, clones: String },
+    #[error(
+        "volume {0} ends a chain of {DEPTH_MAX} clones, and a longer one would make reads slow; `twinsite volume copy` \
+         makes a volume that begins a new chain"
+    )]
+    ChainTooDeep(Name),
     #[error("a rollback of group {0} has yet to end; see `twinsite status`, and try again")]
     RollbackUnderWay(Name),
     #[error(

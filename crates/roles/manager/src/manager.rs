@@ -381,7 +381,10 @@ impl Manager {
             let lacks_version = self.state().versions.recorded.is_none();
             // Nothing else saves the end of a command whose caller has gone.
             let has_commands = !self.state().versions.roster.unfinished.is_empty();
-            let is_timed = has_unsaved || has_lapsing || lacks_version || has_commands;
+            // No report says that the last gateway has its passes.
+            let awaits_passes = !crate::rules::scopes::are_settled(&self.state());
+            let is_timed =
+                has_unsaved || has_lapsing || lacks_version || has_commands || awaits_passes;
             tokio::select! {
                 () = self.shared.unreconciled.notified() => {}
                 () = tokio::time::sleep(CATALOG_RETRY), if is_timed => {}

@@ -132,6 +132,7 @@ fn start_leader(
     let manager = Manager::load(catalog, nodes, command_timeout, credential, authority, in_force)?;
     let seconds = settings.joining.as_ref().and_then(|it| it.certificate_seconds);
     manager.state().certificate_lifetime = seconds.map(|it| Duration::from_secs(it.get().into()));
+    manager.state().trusts_gateways = settings.trusts_gateways();
     let mut tasks = JoinSet::new();
     tasks.spawn_on(manager.clone().keep_reconciling(), runtime);
     tasks.spawn_on(manager.clone().keep_probing(), runtime);
@@ -141,6 +142,7 @@ fn start_leader(
     tasks.spawn_on(preference::keep_following_writers(manager.clone()), runtime);
     tasks.spawn_on(crate::ops::housekeeping::run(manager.clone()), runtime);
     let captures = CaptureCache::new(manager.clone());
+    tasks.spawn_on(captures.clone().keep_sampling(), runtime);
     let routes = http::router(manager.clone(), captures.clone())
         .merge(http::joining::routes(&manager, settings.joining.clone()));
     let local_routes = http::local_router(manager.clone(), captures.clone());

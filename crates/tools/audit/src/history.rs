@@ -123,19 +123,32 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Done,
-    /// An NBD error, with its number.
+    /// An NBD error, with its number, or an NVMe status.
     Error(u32),
     /// No answer: the connection, opened at this time, broke or was given up on.
     Disconnected(Time),
 }
 
+/// What a host that uses NVMe went through for one request.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Paths {
+    /// How often it sent the request.
+    pub tried: u32,
+    /// How often the path broke or fell silent before the answer.
+    pub lost: u32,
+    /// How often the answer was that the path is inaccessible.
+    pub turned_away: u32,
+}
+
 /// One request and its answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Op {
-    /// The site whose gateway was asked.
+    /// The site whose gateway was asked, or was asked last.
     pub site: Site,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guest: Option<GuestId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paths: Option<Paths>,
     pub volume: VolumeId,
     pub sectors: Range<u64>,
     pub action: Action,
@@ -295,6 +308,9 @@ pub struct History {
     pub duties: Vec<Duty>,
     /// When a site's gateway owed no answers.
     pub outages: Vec<Outage>,
+    /// From before each fault was staged until it had been undone.
+    #[serde(default)]
+    pub faults: Vec<Range<Time>>,
     pub accepted_losses: Vec<AcceptedLoss>,
     #[serde(default)]
     pub fences: Vec<Fence>,
@@ -328,6 +344,7 @@ impl History {
                     sequel.ops.extend(matches!(value, Value::Data(_)).then(|| Op {
                         site: image.site,
                         guest: None,
+                        paths: None,
                         volume,
                         sectors: sectors.clone(),
                         action: Action::Write(value),

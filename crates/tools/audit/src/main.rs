@@ -54,6 +54,10 @@ struct Run {
     // a release build on an idle one. See `journal/audit-checks-a-record.md`.
     #[arg(long)]
     strict_timing: bool,
+    /// Load the volumes from hosts that share them over NVMe, with four paths each. That suits the
+    /// scenarios whose faults lose no data, because a host waits where a client of NBD gets errors.
+    #[arg(long, requires = "scenarios")]
+    nvme: bool,
     /// Show what was done in scenarios that pass, too.
     #[arg(long)]
     verbose: bool,
@@ -87,10 +91,10 @@ impl Run {
         if chosen.is_empty() {
             chosen.extend(ALL);
         }
-        let Run { binary, seed, strict_timing, verbose, .. } = self;
+        let Run { binary, seed, strict_timing, nvme, verbose, .. } = self;
         let options = Options { binary, seed, strict_timing };
         let play = |scenario: &Scenario| -> Result<bool> {
-            let report = scenario.run(&options)?;
+            let report = if nvme { scenario.over_nvme() } else { *scenario }.run(&options)?;
             println!("{}", if verbose { format!("{report:#}") } else { report.to_string() });
             Ok(report.passed())
         };

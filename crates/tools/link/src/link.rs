@@ -63,7 +63,7 @@ impl Link {
         duty: Duty,
     ) -> io::Result<Link> {
         let shape = Shape { bandwidth: shape.bandwidth.divided_by(parts), ..shape };
-        let relay = Arc::new(Relay::start(shape.bandwidth, parts.get().into(), duty)?);
+        let relay = Arc::new(Relay::start(shape, parts.get().into(), duty)?);
         let (ledger, (callers, routes, directions, gates)) = (Arc::new(ledger), Default::default());
         let table = Table { shape, relay, ledger, callers, routes, directions, gates };
         let switchboard = Builder::new_multi_thread()

@@ -119,7 +119,7 @@ fn new_socket(address: SocketAddr) -> io::Result<Socket> {
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     // Both only sharpen the timing: a default such as BBR would pace what the direction has timed.
     let _ = sockopt::set_tcp_congestion(&socket, "reno");
-    let _ = crate::relay::stamp_arrivals(&socket);
+    let _ = twinsite_net::stamp::stamp_arrivals(&socket);
     Ok(socket)
 }
 

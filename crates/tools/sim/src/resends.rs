@@ -1,7 +1,9 @@
 //! Hosts with grants that write one shared volume, leave replies unread, lose their connections, and send
 //! the unanswered writes again.
 //!
-//! The seeds with a referee cannot do that, since they tell writes apart by their bytes.
+//! The seeds with a referee cannot do that, since they tell writes apart by their bytes. `paths` has registered hosts.
+
+mod paths;
 
 use std::collections::VecDeque;
 
@@ -81,44 +83,65 @@ fn gateway_of(process: usize) -> Peer {
     Peer::Gateway(GatewayId(process as u64 % 2))
 }
 
+/// A deployment with one shared volume.
+fn found(seed: u64, gateways: u32) -> World {
+    let topology = Topology { nodes: 2, lanes: 1, gateways, witnesses: 1 };
+    let mut world = World::new(topology, Medium::Bytes, true, Rng::new(seed), Trace::new(false));
+    topology.peers().for_each(|peer| world.start(peer));
+    for founded in [false, true] {
+        topology.peers().for_each(|peer| publish(&mut world, peer, founded));
+        let end = world.now + ms(1500);
+        assert!(next_effect(&mut world, end).is_none(), "no host has connected yet");
+    }
+    world
+}
+
+/// Runs until a gateway has something for a connection, or until `end`.
+fn next_effect(world: &mut World, end: Time) -> Option<(usize, HostEffect)> {
+    loop {
+        while let Some(notice) = world.notices.pop_front() {
+            if let Notice::Host { connection, effect, .. } = notice {
+                return Some((connection.0 as usize, effect));
+            }
+        }
+        if world.next_at() > end {
+            world.advance(end);
+            return None;
+        }
+        world.advance(world.next_at());
+        world.step();
+    }
+}
+
+fn publish(world: &mut World, to: Peer, founded: bool) {
+    let (mut layout, VolumeAddress { shard, volume, .. }) = (plain_layout(ADDRESS.group), ADDRESS);
+    let place = |site: Site| Placement { shard, site, node: NodeId(site.index() as u64) };
+    layout.placements.extend(Site::BOTH.map(place));
+    if founded {
+        (layout.founded, layout.revision) = (true, layout.revision + 1);
+        layout.volumes.push(VolumeSpec { id: volume, shard, size: 1 << 30 });
+        let mut policy = FencePolicy::default();
+        policy.access = policy.access.changed_to(Access::Shared);
+        layout.fences.push((volume, policy));
+    }
+    match to {
+        Peer::Node(_) => {
+            world.tell(to, Input::Node(NodeInput::InForce(Version::NEWEST)));
+            world.tell(to, Input::Node(NodeInput::Layout(layout.into())));
+        }
+        Peer::Gateway(_) => {
+            let placements = GatewayInput::Placements(layout.group, layout.placements);
+            world.tell(to, Input::Gateway(placements));
+        }
+        Peer::Witness(_) => {}
+    }
+}
+
 impl Run {
     fn new(seed: u64) -> Run {
-        let topology = Topology { nodes: 2, lanes: 1, gateways: 2, witnesses: 1 };
-        let world = World::new(topology, Medium::Bytes, true, Rng::new(seed), Trace::new(false));
         let (processes, connections, writes, requests, refused) = Default::default();
         let intact = vec![Vec::new(); SECTORS as usize];
-        let mut run = Run { world, processes, connections, writes, requests, intact, refused };
-        topology.peers().for_each(|peer| run.world.start(peer));
-        for founded in [false, true] {
-            topology.peers().for_each(|peer| run.publish(peer, founded));
-            run.run_for(ms(1500)).expect("nothing is written yet");
-        }
-        run
-    }
-
-    fn publish(&mut self, to: Peer, founded: bool) {
-        let (mut layout, VolumeAddress { shard, volume, .. }) =
-            (plain_layout(ADDRESS.group), ADDRESS);
-        let place = |site: Site| Placement { shard, site, node: NodeId(site.index() as u64) };
-        layout.placements.extend(Site::BOTH.map(place));
-        if founded {
-            (layout.founded, layout.revision) = (true, layout.revision + 1);
-            layout.volumes.push(VolumeSpec { id: volume, shard, size: SECTORS * SECTOR });
-            let mut policy = FencePolicy::default();
-            policy.access = policy.access.changed_to(Access::Shared);
-            layout.fences.push((volume, policy));
-        }
-        match to {
-            Peer::Node(_) => {
-                self.world.tell(to, Input::Node(NodeInput::InForce(Version::NEWEST)));
-                self.world.tell(to, Input::Node(NodeInput::Layout(layout)));
-            }
-            Peer::Gateway(_) => {
-                let placements = GatewayInput::Placements(layout.group, layout.placements);
-                self.world.tell(to, Input::Gateway(placements));
-            }
-            Peer::Witness(_) => {}
-        }
+        Run { world: found(seed, 2), processes, connections, writes, requests, intact, refused }
     }
 
     fn tell(&mut self, id: usize, event: HostEvent) {
@@ -233,16 +256,9 @@ impl Run {
 
     fn run_for(&mut self, span: Time) -> Verdict {
         let end = self.world.now + span;
-        while self.world.next_at() <= end {
-            self.world.advance(self.world.next_at());
-            self.world.step();
-            while let Some(notice) = self.world.notices.pop_front() {
-                if let Notice::Host { connection, effect, .. } = notice {
-                    self.take(connection.0 as usize, effect)?;
-                }
-            }
+        while let Some((id, effect)) = next_effect(&mut self.world, end) {
+            self.take(id, effect)?;
         }
-        self.world.advance(end);
         Ok(())
     }
 
@@ -277,7 +293,7 @@ impl Run {
                     .for_each(|it| self.lose(it));
                 self.world.start(peer);
                 self.run_for(ms(200))?;
-                self.publish(peer, true);
+                publish(&mut self.world, peer, true);
             }
             _ => {}
         }

@@ -19,7 +19,7 @@ use crate::campaign::Options;
 use crate::check::p9_aftershocks::{self, Situation};
 use crate::check::{
     Verdict, Violation, p2_exposure, p4_write_order, p6_short_stall, p9_last_copies, p9_recovery,
-    p11_rollbacks, p11_snapshots, require,
+    p10_fences, p11_rollbacks, p11_snapshots, require,
 };
 use crate::coverage::{self, Mark};
 use crate::evidence::{Evidence, Verb};
@@ -350,9 +350,13 @@ impl Simulation {
                 if let Peer::Gateway(gateway) = peer {
                     sockets::on_stop(world, evidence, gateway);
                 }
+                evidence.cuts.on_halt(&evidence.memberships, world.topology, peer);
                 referee.on_stop(world, evidence, peer)?;
             }
-            Notice::Paused(peer) => referee.on_pause(peer),
+            Notice::Paused(peer) => {
+                evidence.cuts.on_halt(&evidence.memberships, world.topology, peer);
+                referee.on_pause(peer)
+            }
             Notice::Resumed(peer) => {
                 if let Peer::Node(node) = peer {
                     evidence.full.on_resume(node, world.now);
@@ -389,6 +393,13 @@ impl Simulation {
                 (0..5).for_each(|_| self.clients.burst(&mut world.rng, world.now));
             }
             Notice::Held(_) => {}
+            Notice::LogsCut(group, site) => p10_fences::on_logged_cut(evidence, group, site)?,
+            Notice::Struck(route) => {
+                evidence.cuts.on_parting(&evidence.memberships, route.from, route.to)
+            }
+            Notice::TurnedAway(node, gateway, group) => {
+                evidence.cuts.on_refusal(&evidence.memberships, node, gateway, group)
+            }
             Notice::RollsBack(node, group, mark) => {
                 p4_write_order::on_rollback(evidence, mark)?;
                 p11_rollbacks::on_decision(evidence, node, group, mark)?
@@ -407,6 +418,7 @@ impl Simulation {
                 p9_last_copies::on_copy(world, evidence, group, node)?;
                 referee.admissions.check(world, evidence, group, node)?
             }
+            Notice::Discarded(..) => {}
             Notice::Groups(witness, groups) => self.take_groups(witness, groups)?,
             Notice::Arbitration(witness, arbitration) => {
                 self.mark(Peer::Witness(witness), Mark::of("rule", &arbitration.rule));
@@ -447,7 +459,7 @@ impl Simulation {
             HostEffect::Check(check, _) => sockets::check(world, evidence, id, check),
             HostEffect::CountUnread { of } => sockets::count_unread(world, evidence, id, of),
             HostEffect::Admitted => initiators.on_admission(world, evidence, id),
-            HostEffect::DropCheck(_) => {}
+            HostEffect::DropCheck(_) | HostEffect::Lapsed => {}
             HostEffect::Done { tag, result, .. } if initiators.has_asked(tag) => {
                 initiators.on_answer(world, evidence, tag, &result)?
             }

@@ -275,6 +275,8 @@ fn every_promise_holds_for_groups_that_are_born_at_one_site() {
 fn no_process_takes_a_locked_volume() {
     let summary = sweep(0..SEEDS / 12, only(Family::Locks), 20);
     assert_eq!(summary.failed(), 0, "{summary}");
+    let summary = sweep(0..SEEDS / 30, Options { family: Family::Locks, ..with_restores() }, 20);
+    assert_eq!(summary.failed(), 0, "{summary}");
 }
 
 #[test]
@@ -402,7 +404,9 @@ fn every_deliberate_bug_is_caught() {
             | Mutant::RenewMark
             | Mutant::MarkUncommitted
             | Mutant::ReviveHost
+            | Mutant::DoubtWinner
             | Mutant::IgnoreHostsSite => Family::Paths,
+            Mutant::InventCut => Family::Births,
             Mutant::OutlivePromotion => Family::LostTakeovers,
             Mutant::IgnoreDeficit => Family::Slowness,
             Mutant::DiscardDiverged

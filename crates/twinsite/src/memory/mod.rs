@@ -98,6 +98,7 @@ fn touch_from_next(len: usize, touched: &mut BTreeSet<usize>) {
 /// Call it before any thread is started.
 pub(crate) fn tune_for_gateway() {
     set_purge_delay(A_YEAR_MS);
+    shared_heap::begin_sharing();
 }
 
 /// Keeps a gateway off huge pages, and gives its surplus back.
@@ -129,6 +130,7 @@ fn give_back_surplus() {
         if resident_bytes().is_some_and(|resident| resident > GATEWAY_KEEPS) {
             // SAFETY: any thread may collect at any time, and only free memory is given back.
             unsafe { libmimalloc_sys::mi_collect(true) };
+            shared_heap::give_back();
         }
     }
 }

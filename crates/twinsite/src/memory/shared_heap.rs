@@ -1,4 +1,4 @@
-//! Keeps a node's large buffers in a heap that all its threads share.
+//! Keeps the large buffers of a node or a gateway in a heap that all its threads share.
 //!
 //! mimalloc gives each thread pages of its own for each class of size: 512 KiB for objects above 10 KiB,
 //! and 4 MiB above 84 KiB. A thread keeps those pages, and in time meets every size. A lane has sixteen
@@ -36,6 +36,15 @@ pub(super) fn begin_sharing() {
         unsafe { libc::mallopt(option, value) };
     }
     IS_SHARING.store(true, Relaxed);
+}
+
+/// Gives the free pages of the shared heap back to the kernel.
+pub(super) fn give_back() {
+    // SAFETY: any thread may trim at any time, and only free memory is given back.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
 
 fn may_be_shared(size: usize) -> bool {

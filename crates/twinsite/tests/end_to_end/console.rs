@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::web::{Server, agent, get};
 use crate::harness::{Browser, CRAWL, Expect, Lab, Load, MIB, SMALL_JOURNAL, TWINSITE, eventually};
@@ -161,6 +161,234 @@ fn it_shows_nothing_without_a_token() {
     page.wait_for("#notices", "There are no groups yet");
 }
 
+/// Runs `twinsite console` with these global options, and returns it with the address that it prints.
+fn relay(lab: &Lab, options: &str, port: &str) -> (Server, String) {
+    let (args, log) = (format!("{options} console --port {port}"), lab.path("console.log"));
+    let relay = Server::start(&mut lab.run(TWINSITE, &args), &log, "http://127.0.0.1:");
+    let address =
+        || fs::read_to_string(&log).unwrap().split_whitespace().last().unwrap().to_owned();
+    eventually("it has printed its token", || fs::read_to_string(&log).unwrap().ends_with('\n'));
+    (relay, address())
+}
+
+#[test]
+fn no_key_token_or_restart_makes_the_old_or_the_unknown_look_well() {
+    let (lab, address) = lab_and_address();
+    lab.add_volume("v", "fares", "a", "1GiB");
+    let page = Browser::start(&lab);
+    page.open(&address);
+    page.wait_for(HEADLINE, "All is well");
+
+    lab.control("pause manager-0").succeeds();
+    eventually("the page turns stale although each key asks anew", || {
+        page.type_into("#search", "x\u{e003}");
+        page.text("#pulse") == "Not live"
+    });
+    page.evaluate("scrollTo(0, document.body.scrollHeight)");
+    let in_view =
+        "scrollY > 0 && document.querySelector('#stale').getBoundingClientRect().top >= 0";
+    assert_eq!(page.evaluate(in_view), true);
+    lab.control("resume manager-0").succeeds();
+    page.wait_for("#pulse", "Live");
+    page.type_into("#search", "far");
+    page.evaluate("location.reload()");
+    page.wait_for("#rows", "fares");
+    assert_eq!(page.evaluate("document.querySelector('#search').value"), "far");
+
+    let shortened = &address[..address.len() - 9];
+    for wrong in [shortened.to_owned(), format!("{shortened}…")] {
+        page.open(&wrong);
+        page.wait_for("#sign-in", "did not accept");
+        assert_eq!(page.text("header, main").trim(), "twinsite");
+        assert_eq!(page.evaluate("document.title"), "Sign in · twinsite");
+        page.type_into("#token", &format!("{address}\n"));
+        page.wait_for(HEADLINE, "All is well");
+    }
+
+    for cut in ["b", "a"] {
+        lab.control(&format!("cut {cut} manager-0")).succeeds();
+        page.wait_for(&format!("#site-{cut}"), "Silent");
+        page.wait_for("#filters", "1 unknown");
+        page.wait_for("#resync", "Unknown");
+        page.wait_for("#risk", "Unknown");
+        page.wait_for("#volume-rows", "its group's state is unknown");
+        assert!(!page.text("main").contains("unavailable"), "{}", page.text("main"));
+    }
+    lab.control("heal").succeeds();
+    lab.wait_in_sync();
+
+    for step in ["kill a-gateway-0", "kill b", "kill manager-0", "start manager-0"] {
+        lab.control(step).succeeds();
+    }
+    page.wait_for("main:not(.stale) #site-a", "0 of 1 gateway");
+    page.wait_for("#site-a", "a-gateway-0: silent");
+    page.wait_for("#site-a .figure.warning", "Serves 1 of 1 group");
+    page.wait_for("#space", "Site b\nspace unknown");
+
+    page.click("#sign-out");
+    page.wait_for("#sign-in", "Paste a token");
+    assert_eq!(page.evaluate("sessionStorage.length"), 0);
+}
+
+#[test]
+fn the_slow_and_the_endangered_come_first_and_open_to_their_details() {
+    let (lab, address) = lab_and_address();
+    let long = "w".repeat(63);
+    let rows = String::from_iter((0..60).map(|it| format!("g{it:02},v{it:02},1048576,a\n")));
+    let rows = format!("{rows}{long},{long},{},a\nzz,slow,{0},a\n", 64 * MIB);
+    fs::write(lab.path("fleet.csv"), format!("group,volume,size_bytes,prefer_site\n{rows}"))
+        .unwrap();
+    for step in ["import fleet.csv", "attach slow --host b-gateway-0", "limit slow --iops 10"] {
+        lab.admin(&format!("volume {step}")).succeeds();
+    }
+    lab.admin("snapshot create monday --group zz").succeeds();
+    lab.wait_in_sync();
+    let loads = [&long, "slow"].map(|volume| Load::start(&lab, "a", volume));
+    let page = Browser::start(&lab);
+    page.resize(1280, 900);
+    page.open(&address);
+
+    page.wait_for("#volume-rows tr:first-child", &long);
+    for (table, rows, slowest) in [("#volumes", "#volume-rows", "slow"), ("#groups", "#rows", "zz")]
+    {
+        for (order, first) in
+            [("write-latency", slowest), ("read-latency", slowest), ("bytes", &long)]
+        {
+            page.click(&format!("{table} [data-order={order}]"));
+            page.wait_for(&format!("{table} [aria-sort][data-order={order}]"), "p");
+            page.wait_for(&format!("{rows} tr:first-child td:first-child"), first);
+        }
+        let frame = format!("document.querySelector('{table} .scroll')");
+        assert_eq!(page.evaluate(&format!("{frame}.scrollWidth <= {frame}.clientWidth")), true);
+        page.click(&format!("{table} [data-order='']"));
+    }
+    page.click("#volumes [data-order=write-latency]");
+    page.wait_for("#volume-rows tr:first-child td:first-child", "slow");
+    page.click("#volume-rows tr:first-child [data-open=volume]");
+    for words in ["a-node-0: in sync", "b-gateway-0", "10 IOPS", "monday", "ms at worst"] {
+        page.wait_for("#details", words);
+    }
+    for load in loads {
+        load.finish(&lab);
+    }
+    lab.run("qemu-io", "-f raw -c").args(["write 0 4k", &lab.socket_uri("a", "slow")]).succeeds();
+    page.wait_for("#details", "held at a-gateway-0 (disconnected)");
+    page.click("#details [data-open=group]");
+    page.wait_for("#details", "Group zz");
+    page.click("#details-close");
+
+    // Progress goes by bytes, although all groups but one have nothing to copy.
+    lab.split(&[("zz", "a"), (&long, "a")]);
+    lab.fill("a", &long, 0, 32 * MIB);
+    page.wait_for("#rows tr:first-child", &long);
+    lab.admin(CRAWL).succeeds();
+    lab.control("heal").succeeds();
+    page.wait_for("#resync", "61 of 62 groups in sync");
+    let progress = page.evaluate("document.querySelector('#resync progress').position");
+    assert!(progress.as_f64() < Some(0.5), "{progress}");
+
+    lab.control("cut a b").succeeds();
+    page.wait_for("#filters", "62 single-site");
+    lab.control("kill a").succeeds();
+    page.wait_for("#filters", "62 unavailable");
+    page.wait_for("#rows tr:first-child", &long);
+    page.wait_for("#notices", &format!("twinsite group promote {long} --site b"));
+    page.wait_for("#notices", "twinsite group promote --all --site b");
+    page.wait_for("#volume-rows tr:first-child", "its group is unavailable");
+    lab.admin("group promote --all --site b --accept-data-loss").succeeds();
+    page.wait_for("#events", "for example");
+    page.wait_for("#events", "site a carries on alone");
+    page.type_into("#event-search", "monday");
+    page.wait_for("#event-rows li:only-child", "monday");
+
+    for step in ["heal", "start a"] {
+        lab.control(step).succeeds();
+    }
+    lab.admin("resync cap none").succeeds();
+    page.wait_for("#filters", "62 in-sync");
+    page.wait_for("#rows tr:first-child", "that a promotion gave up");
+    assert_eq!(page.complaints(), Vec::<Value>::new());
+}
+
+#[test]
+fn an_admin_does_routine_work_through_the_console_command_and_nothing_else() {
+    let lab = Lab::up("");
+    lab.admin("credential issue ann --role admin --out ann.pem").succeeds();
+    let (server, address) = relay(&lab, "--lab lab --credential ann.pem", "0");
+    let page = Browser::start(&lab);
+    page.open(&address);
+    let change = |button: &str, fields: &[(&str, &str)], outcome: &str| {
+        eventually("the change is offered", || !page.text(button).is_empty());
+        page.click(button);
+        for (name, keys) in fields {
+            page.type_into(&format!("#change [name={name}]"), keys);
+        }
+        page.click("#change-go");
+        page.wait_for("#change-result", outcome);
+    };
+    let close = || page.click("#change-close");
+
+    change("[data-change=create-group]", &[("name", "db"), ("prefer", "b")], "Created group db on");
+    close();
+    let volume = [("name", "data"), ("group", "db"), ("size", "1.5")];
+    for outcome in ["Created volume data, of 1.5 GiB", "exists"] {
+        change("#volumes [data-change=create-volume]", &volume, outcome);
+        close();
+    }
+    page.wait_for("#volume-rows", "data");
+    page.click("#volume-rows [data-open=volume]");
+    change("#details [data-change=snapshot]", &[("name", "monday")], "Took snapshot monday");
+    close();
+    change(
+        "#details [data-change=grow]",
+        &[("size", "900"), ("unit", "T")],
+        "larger than any node",
+    );
+    close();
+    assert_eq!(lab.group("db")["prefer"], "b");
+    assert_eq!(lab.report("volume show data")["size_bytes"], 900_u64 << 40);
+
+    lab.wait_in_sync();
+    lab.admin("wait witness").succeeds();
+    let begin = "[data-change=begin-maintenance]";
+    change(begin, &[("targets", "a-node-0 b-node-0")], "1 group could stop: db");
+    assert_eq!(page.text("#change-go"), "Preview");
+    close();
+    change(begin, &[("targets", "a-node-0")], "at one site only");
+    assert_eq!(lab.report("status")["maintenance"], json!([]), "a preview changes nothing");
+    page.click("#change-go");
+    page.wait_for("#change-result", "You may stop them now");
+    close();
+    page.wait_for("#site-a", "a-node-0: maintenance");
+    change("#end-maintenance", &[], "The maintenance of a-node-0 has ended");
+    close();
+    let trail = lab.admin("audit --json").succeeds();
+    let grown = trail.lines().find(|it| it.contains("/v1/volumes/data/grow")).unwrap();
+    assert!(grown.contains(r#""by":"ann""#) && grown.contains(r#""outcome":"done""#), "{grown}");
+
+    let bearer = format!("Bearer {}", address.split_once("#token=").unwrap().1);
+    let url = |path: &str| format!("{}/v1/{path}", server.url);
+    let with_token = [
+        agent().get(url("catalog")).header("authorization", &bearer).call(),
+        agent().delete(url("volumes/data")).header("authorization", &bearer).call(),
+        agent().post(url("groups/db/promote")).header("authorization", &bearer).send_empty(),
+    ];
+    assert_eq!(with_token.map(|it| it.unwrap().status().as_u16()), [404; 3]);
+    assert_eq!(agent().post(url("groups")).send(r#"{"name":"x"}"#).unwrap().status(), 401);
+
+    // It is started again, with a new token and a viewer's credential.
+    let port = server.url.rsplit(':').next().unwrap().to_owned();
+    drop(server);
+    page.wait_for("#pulse", "Not live");
+    assert_eq!(page.text("[data-change]"), "");
+    let (_server, address) =
+        relay(&lab, "--lab lab --credential lab/credentials/viewer.pem", &port);
+    page.wait_for("#sign-in", "It prints a new one each time it starts");
+    page.type_into("#token", &format!("{address}\n"));
+    page.wait_for("#details", "Volume data");
+    assert_eq!(page.text("[data-change]"), "");
+}
+
 #[test]
 fn the_console_command_takes_a_viewers_certificate_and_follows_the_active_manager() {
     let lab = Lab::up("--catalog etcd");
@@ -169,13 +397,12 @@ fn the_console_command_takes_a_viewers_certificate_and_follows_the_active_manage
     let by_tls =
         |api: &Value| api.as_str().unwrap().replace("http://127.0.0.1", "https://127.0.0.2");
     let apis = Vec::from_iter(managers.iter().map(by_tls)).join(",");
-    let args = format!("--api {apis} --credential lab/credentials/viewer.pem console");
-    let log = lab.path("console.log");
-    let relay = Server::start(&mut lab.run(TWINSITE, &args), &log, "http://127.0.0.1:");
+    let (relay, address) =
+        relay(&lab, &format!("--api {apis} --credential lab/credentials/viewer.pem"), "0");
     assert_eq!(get(&format!("{}/console/overview", relay.url)).0, 401);
 
     let page = Browser::start(&lab);
-    page.open(fs::read_to_string(log).unwrap().split_whitespace().last().unwrap());
+    page.open(&address);
     page.wait_for(HEADLINE, "All is well");
     lab.control("kill witness").succeeds();
     page.wait_for("main:not(.stale) #notices", "No witness");

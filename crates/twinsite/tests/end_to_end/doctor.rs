@@ -227,6 +227,10 @@ fn status_is_not_ok_once_the_managers_own_certificate_has_expired() {
         let fault = serde_json::json!({"name": "manager-0", "kind": "certificate-expired"});
         status["faults"].as_array().unwrap().contains(&fault)
     });
+    for flag in ["", "--dry-run"] {
+        let begin = format!("--api {api} --credential {token} maintenance begin a {flag}");
+        lab.run(TWINSITE, &begin).fails_saying("the certificate of manager-0 has expired");
+    }
 }
 
 /// With one member of five gone, the loss of the other site's two leaves etcd without a majority.
@@ -289,6 +293,19 @@ fn a_misspelt_gateway_is_refused_and_a_host_of_unknown_site_is_a_warning() {
 fn a_new_node_that_a_peer_cannot_reach_is_reported_and_gets_no_copy() {
     let lab = Lab::with_volume("1GiB");
     lab.control("add-node --site b").succeeds();
+    expect_no_copy_after_a_cut(&lab);
+}
+
+/// The new node only accepts that connection, so it has to notice the cut by itself.
+#[test]
+fn a_new_node_that_a_peer_has_ceased_to_reach_is_reported_and_gets_no_copy() {
+    let lab = Lab::with_volume("1GiB");
+    lab.control("add-node --site b").succeeds();
+    lab.wait_for_metric("b-node-1", r#"twinsite_peers_up{from="b",to="a"}"#, 1);
+    expect_no_copy_after_a_cut(&lab);
+}
+
+fn expect_no_copy_after_a_cut(lab: &Lab) {
     lab.control("cut a-node-0 b-node-1").succeeds();
     // Which check fails depends on whether the two had met before the cut.
     eventually("doctor names the peer", || {

@@ -57,41 +57,26 @@ fn the_tour_works() {
 }
 
 #[test]
-fn the_page_on_operating_works() {
-    follow("docs/operating.md", 12);
+fn the_page_on_daily_work_works() {
+    follow("docs/operating.md", 62);
 }
 
 #[test]
-fn the_page_on_snapshots_works() {
-    follow("docs/snapshots.md", 8);
+fn the_page_on_snapshots_and_backups_works() {
+    follow("docs/snapshots.md", 35);
 }
 
 #[test]
-fn undelete_schedules_and_locks() {
-    follow("docs/retention.md", 12);
-}
-
-#[test]
-fn the_page_on_rollback_and_clones_works() {
-    follow("docs/rollback.md", 12);
-}
-
-#[test]
-fn the_page_on_backup_works() {
-    follow("docs/backup.md", 10);
-}
-
-#[test]
-fn the_page_on_encryption_works() {
-    follow("docs/encryption.md", 5);
+fn the_page_on_security_works() {
+    follow("docs/security.md", 12);
 }
 
 #[test]
 fn the_runbooks_drills_work() {
-    follow("docs/runbook.md", 60);
+    follow("docs/runbook.md", 80);
 }
 
 #[test]
-fn the_procedures_work() {
-    follow("docs/procedures.md", 50);
+fn the_page_on_a_sites_loss_works() {
+    follow("docs/site-loss.md", 17);
 }

@@ -44,11 +44,16 @@ struct Prometheus(Server);
 
 impl Prometheus {
     fn start(lab: &Lab) -> Prometheus {
-        let targets = Vec::from_iter(lab.watched().iter().map(|it| it["metrics"].clone()));
+        let manager = lab.process("manager-0")["metrics"].as_str().unwrap().to_owned();
+        let list = json!({"url": format!("http://{manager}/targets"), "refresh_interval": "1s"});
         let settings = json!({
             "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
             "rule_files": [format!("{FILES}/alerts.yml")],
-            "scrape_configs": [{"job_name": "twinsite", "static_configs": [{"targets": targets}]}],
+            "scrape_configs": [{
+                "job_name": "twinsite",
+                "static_configs": [{"targets": [manager]}],
+                "http_sd_configs": [list],
+            }],
         });
         fs::write(lab.path("prometheus.yml"), settings.to_string()).unwrap();
         let flags = "--config.file=prometheus.yml --storage.tsdb.path=tsdb \
@@ -126,9 +131,10 @@ fn prometheus_has_data_for_every_panel_and_rule_and_sees_a_cut() {
 }
 
 #[test]
-fn metrics_count_what_happened_and_name_no_group_or_volume() {
+fn metrics_count_what_happened_and_name_no_volume_and_only_busy_groups() {
     let lab = Lab::up("--rtt 40ms");
-    lab.add_volume("needle-volume", "needle-group", "a", "1GiB");
+    lab.add_volume("needle-volume", "busy-group", "a", "1GiB");
+    lab.add_volume("idle-volume", "needle-group", "a", "1GiB");
     lab.wait_in_sync();
     let data = lab.fill("a", "needle-volume", 0, 8 * MIB);
     assert!(lab.connect("b", "needle-volume").read(0, 8 * MIB).unwrap() == data);
@@ -146,11 +152,15 @@ fn metrics_count_what_happened_and_name_no_group_or_volume() {
     });
 
     let mut at_b = lab.connect("b", "needle-volume");
-    lab.split(&[("needle-group", "a")]);
+    lab.split(&[("busy-group", "a"), ("needle-group", "a")]);
     lab.fill("a", "needle-volume", 0, 3 * MIB);
     assert!(at_b.read(0, 512).is_err());
     lab.wait_for_metric("manager-0", r#"twinsite_at_risk_bytes{site="a"}"#, 3 * MIB);
-    lab.wait_for_metric("manager-0", r#"twinsite_groups{state="single-site"}"#, 1);
+    lab.wait_for_metric("manager-0", r#"twinsite_groups{state="single-site"}"#, 2);
+    eventually("the group's slowest writes have left a trace", || {
+        let p99 = r#"twinsite_group_p99_seconds{group="busy-group",op="write"}"#;
+        lab.metric("manager-0", p99) >= Some(0.03)
+    });
     eventually("the error and the arbitration are counted", || {
         let errors = r#"twinsite_request_errors_total{site="b",op="read"}"#;
         lab.metric("b-gateway-0", errors) >= Some(1.0)
@@ -160,6 +170,47 @@ fn metrics_count_what_happened_and_name_no_group_or_volume() {
         let (status, page) = lab.ask(process["name"].as_str().unwrap(), "/metrics");
         assert!(status == 200 && !page.contains("needle"), "{page}");
     }
+}
+
+#[test]
+fn a_support_bundle_has_no_secret_or_data_and_is_made_without_the_manager_too() {
+    let lab = Lab::up("--encrypt");
+    lab.add_volume("v", "g", "a", "1GiB");
+    lab.connect("a", "v").write(0, &b"card 4111-1111; ".repeat(256)).unwrap();
+    lab.admin("hosts register db1 --nqn nqn.2014-08.org.example:db1 --site a").succeeds();
+    let read = |file: &str| fs::read_to_string(lab.path(file)).unwrap();
+    let key = fs::read_to_string(lab.setting("a-node-0", "master_key_file")).unwrap();
+    let key = key.split_whitespace().find(|it| it.len() == 64).unwrap();
+    let token = fs::read_to_string(lab.manifest()["token_file"].as_str().unwrap()).unwrap();
+    let spare = "# the password is swordfish\nid = 9\nmaster_key_command = 'unlock swordfish'\n";
+    fs::write(lab.path("lab/config/spare.toml"), spare).unwrap();
+    fs::write(lab.path("lab/config/broken.toml"), "password: swordfish").unwrap();
+    fs::write(lab.path("lab/logs/wrapper.log"), format!("+ echo {key}\nand went on\n")).unwrap();
+
+    let said = lab.admin("support-bundle all.tar.gz").succeeds();
+    assert!(said.contains("It lacks settings/broken.toml") && said.lines().count() == 2, "{said}");
+    lab.admin("support-bundle all.tar.gz").fails_saying("exists already");
+    let everything = lab.run("tar", "-xzOf all.tar.gz").succeeds();
+    for secret in [key, token.trim(), "PRIVATE KEY", "DHHC-1", "swordfish", "card 4111"] {
+        assert!(!everything.contains(secret), "{secret}");
+    }
+    lab.run("tar", "-xzf all.tar.gz").succeeds();
+    for (file, words) in [
+        ("status.json", r#""health""#),
+        ("doctor.json", "losing-a"),
+        ("events.json", "db1"),
+        ("settings/a-node-0.toml", "master_key_file"),
+        ("settings/spare.toml", "id = 9"),
+        ("logs/a-node-0.log", "serving metrics"),
+        ("logs/wrapper.log", "and went on"),
+    ] {
+        assert!(read(&format!("twinsite-support/{file}")).contains(words), "{file}");
+    }
+
+    lab.control("kill witness").succeeds();
+    let said = lab.admin("support-bundle local.tar.gz").succeeds();
+    assert!(said.contains("It lacks the manager's reports"), "{said}");
+    assert!(lab.run("tar", "-tzf local.tar.gz").succeeds().contains("logs/manager-0.log"));
 }
 
 #[test]

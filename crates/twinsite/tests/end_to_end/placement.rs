@@ -125,6 +125,17 @@ fn a_sites_only_copy_is_rebuilt_across_the_link() {
 }
 
 #[test]
+fn a_current_copy_that_cannot_reach_the_other_sites_moves_so_that_it_can_catch_up() {
+    let scene = Scene::start("--nodes-per-site 2", 1, 1);
+    let [near, far] = <[String; 2]>::try_from(scene.holders()).unwrap();
+    scene.lab.control(&format!("cut {near} {far}")).succeeds();
+    eventually("its copy is elsewhere", || scene.copies_on(&near) == 0);
+    scene.wait_until_settled();
+    assert!(scene.holders().contains(&far), "the copy that was out has been rebuilt");
+    scene.expect_identical_copies();
+}
+
+#[test]
 fn nothing_moves_for_a_site_that_is_down_or_a_node_that_only_the_manager_misses() {
     assert!((0..3).any(|_| stage_a_site_that_is_down()), "site b never started in time");
 }

@@ -1,5 +1,7 @@
 //! Snapshots are instants of a whole group, and the same at both sites whatever has happened since.
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::harness::nbd::{Failure, TRIM};
@@ -263,6 +265,31 @@ fn a_bitmap_is_exact_since_a_snapshot_that_is_older_than_all_volumes_of_its_shar
         serde_json::from_str(&lab.run("nbdinfo", &args).succeeds()).unwrap();
     let dirty = Vec::from_iter(map.iter().filter(|it| it["type"] == 1));
     assert!(matches!(dirty[..], [it] if it["offset"] == 0 && it["length"] == 8192), "{map:?}");
+}
+
+/// To 0.4.1 the id in `V@S~ID` is a part of the snapshot's name, and a relay makes it so here.
+#[test]
+fn a_copy_says_that_its_gateway_is_too_old() {
+    let lab = Lab::with_volume("1MiB");
+    take(&lab, "s");
+    let (relay, gateway) = (TcpListener::bind("127.0.0.1:0").unwrap(), lab.gateway("a"));
+    let copy = format!("volume copy v@s new --group g --gateway {}", relay.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for client in relay.incoming().flatten() {
+            let (server, mut sent) = (TcpStream::connect(&gateway).unwrap(), Vec::new());
+            std::thread::scope(|scope| {
+                scope.spawn(|| std::io::copy(&mut &server, &mut &client));
+                let mut byte = [0];
+                while (&client).read_exact(&mut byte).is_ok() {
+                    sent.extend(byte);
+                    _ = (&server).write_all(if sent.ends_with(b"v@s~") { b"-" } else { &byte });
+                }
+                _ = server.shutdown(Shutdown::Both);
+            });
+        }
+    });
+    lab.admin(&copy).fails_saying("is older than 0.5");
+    lab.admin("volume copy v@s new --group g").succeeds();
 }
 
 #[test]

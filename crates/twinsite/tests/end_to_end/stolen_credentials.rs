@@ -1,5 +1,5 @@
 //! What the holder of a node's credential can do to groups that do not concern that node, and after
-//! the node has been removed.
+//! the node has been removed, and what a gateway's reaches.
 //!
 //! The thief speaks the wire protocol with the project's own encoders, so a change of format cannot
 //! make these tests pass for the wrong reason.
@@ -269,4 +269,81 @@ fn removing_a_node_closes_its_connections_to_nodes_witnesses_and_gateways() {
     lab.admin(&format!("wait settled --timeout {}s", PATIENCE.as_secs())).succeeds();
     assert_eq!(spare_node(&lab), victim);
     assert_eq!(host.read(0, 4 * KIB).unwrap(), data);
+}
+
+/// Both gateways have `serve_unattached`, so only the nodes stand in their way. The simulator's test `hostile` tries each message.
+#[test]
+fn a_gateway_reaches_only_what_is_attached_to_it_and_needs_no_manager_for_that() {
+    let lab = Lab::with_volume("4MiB");
+    lab.add_volume("private", "other", "a", "1MiB");
+    let (data, secret) = (lab.fill("a", "v", 0, 4 * KIB), lab.fill("b", "private", 0, 4 * KIB));
+    let reads = |site, volume, expected: &[u8]| {
+        let read = lab.try_connect(site, volume).and_then(|mut it| it.read(0, 4 * KIB));
+        read.inspect(|it| assert_eq!(it, expected)).is_ok()
+    };
+    lab.admin("volume attach v --host a-gateway-0").succeeds();
+    lab.admin("volume attach private --host b-gateway-0").succeeds();
+    lab.admin("snapshot create s --group other").succeeds();
+    let mut open = lab.connect("a", "private");
+    let settings = lab.path("lab/config/manager-0.toml");
+    let text = std::fs::read_to_string(&settings).unwrap();
+    std::fs::write(settings, format!("trust_gateways = false\n{text}")).unwrap();
+    for step in ["kill manager", "start manager"] {
+        lab.control(step).succeeds();
+    }
+    eventually("the nodes refuse an open connection", || open.read(0, 4 * KIB).is_err());
+    // Each group takes the new rule in its own log.
+    eventually("the other group has it too", || !reads("b", "v", &data));
+    assert!(reads("a", "v", &data) && reads("b", "private@s", &secret));
+    assert!(!reads("b", "v", &data) && !reads("a", "private@s", &secret));
+    lab.claim("a", "private").fails_saying("credential allow");
+    lab.expect_status_says(&["serve_unattached"]);
+    assert!(Thief::connect(&lab, "a-gateway-0", WITNESS).is_err());
+
+    // A host's volumes are open to the gateways that an admin names, and only until that is taken back.
+    lab.admin("hosts register db-1 --nqn nqn.2027-01.test:db --site a").succeeds();
+    lab.admin("volume attach private --host db-1").succeeds();
+    lab.admin("hosts connect db-1").fails_saying("credential allow");
+    lab.admin("credential allow a-gateway-0 --hosts db*1").fails_saying("neither");
+    lab.admin("credential allow a-gateway-0 --hosts db-*").succeeds();
+    assert_eq!(lab.admin("hosts connect db-1").succeeds().matches("nvme connect-all").count(), 1);
+    assert!(reads("a", "private", &secret));
+    lab.admin("credential allow a-gateway-0").succeeds();
+    assert!(!reads("a", "private", &secret));
+
+    // A migration, a copy and a backup.
+    lab.claim("a", "v").succeeds();
+    lab.admin("volume attach v --host b-gateway-0").succeeds();
+    let name = lab.claim("b", "v --handover").succeeds();
+    lab.admin("volume detach v --host a-gateway-0").succeeds();
+    assert!(!reads("a", "v", &data));
+    lab.connect("b", name.trim()).write(0, &secret).unwrap();
+    let gateway = format!("--gateway {}", lab.gateway("b"));
+    lab.admin("hosts add movers b-gateway-0").succeeds();
+    lab.admin("group attach other --hosts movers").succeeds();
+    lab.admin(&format!("volume copy private@s copy --group other {gateway}")).succeeds();
+    lab.admin(&format!("backup update kept --group other {gateway}")).succeeds();
+    assert!(reads("b", "copy", &secret));
+
+    // The survivor and its gateway have restarted, and both sites' gateways are judged as before.
+    lab.admin("credential allow a-gateway-0 --hosts db-1").succeeds();
+    for step in
+        ["kill manager", "kill b-node-0", "kill b-gateway-0", "start b-node-0", "start b-gateway-0"]
+    {
+        lab.control(step).succeeds();
+    }
+    eventually("the gateway serves", || reads("b", "v", &secret));
+    lab.control("kill a-node-0").succeeds();
+    eventually("the survivor serves", || {
+        reads("b", "v", &secret) && reads("a", "private", &secret)
+    });
+    assert!(!reads("a", "v", &secret));
+
+    // The nodes bring back to an empty catalog what has been allowed.
+    for step in ["wipe manager", "start manager"] {
+        lab.control(step).succeeds();
+    }
+    eventually("the manager knows it", || {
+        lab.admin("credential list").succeeds().contains("those of db-1")
+    });
 }

@@ -1,4 +1,4 @@
-//! P12: the labs that releases 0.4.0 and 0.4.1 left in `fixtures/` resume after one stop, with all that they held.
+//! P12: the labs that the releases from 0.4.0 on left in `fixtures/` resume after one stop, with all that they held.
 
 use std::fs;
 
@@ -31,15 +31,29 @@ fn expect_fences(lab: &Lab) {
     }
 }
 
-/// The second start reads what version 20 has written.
-fn resumes(fixture: &str) {
+fn expect_additions_of_0_5(lab: &Lab) {
+    assert_eq!(lab.group("main")["labels"]["owner"], "fares");
+    let secret = fs::read_to_string(lab.path("expected/secret")).unwrap();
+    eventually("the host has its secret", || {
+        let printed = lab.admin("hosts connect db1").output().unwrap().stdout;
+        String::from_utf8_lossy(&printed).contains(&secret)
+    });
+    let listed = lab.admin("credential list").succeeds();
+    assert!(listed.lines().any(|it| it.starts_with("ann ") && it.contains("revoked")), "{listed}");
+}
+
+/// The lab resumes at version `first`. The second start reads what version 20 has written.
+fn resumes(fixture: &str, first: u16) {
     let lab = unpacked(fixture);
     resume(&lab);
     lab.admin("resync cap none").succeeds();
-    for version in [19, 20] {
+    for version in [first, 20] {
         expect_whole(&lab);
         expect_snapshots(&lab);
         expect_fences(&lab);
+        if first >= 20 {
+            expect_additions_of_0_5(&lab);
+        }
         assert_eq!(lab.report("upgrade status")["in_force"], version);
         lab.admin("upgrade finalize").succeeds();
         lab.control("down").succeeds();
@@ -49,49 +63,55 @@ fn resumes(fixture: &str) {
     expect_snapshots(&lab);
 }
 
-fn its_backups_are_restored(fixture: &str) {
+fn its_backups_are_restored(fixture: &str, version: u16) {
     let lab = unpacked(fixture);
     fs::remove_dir_all(lab.path("lab/manager-0")).unwrap();
     resume(&lab);
     assert_eq!(lab.report("catalog restore backup.json")["groups"], 2);
     lab.admin("resync cap none").succeeds();
     lab.expect_mirrored("main", "grown", &expected_image(&lab, "grown"));
-    assert_eq!(lab.report("upgrade status")["in_force"], 19);
+    assert_eq!(lab.report("upgrade status")["in_force"], version);
     for point in [1, 2] {
         let to = format!("--group promoted --suffix -{point} --gateway {}", lab.gateway("a"));
         lab.admin(&format!("backup restore group-backup --point {point} {to}")).succeeds();
         let image = expected_image(&lab, &format!("point-{point}"));
         lab.expect_contents("b", &format!("diverged-{point}"), &image);
     }
+    if version >= 20 {
+        let from = "expected/encrypted-backup --key-file expected/backup.key";
+        let to = format!("--group promoted --suffix -3 --gateway {}", lab.gateway("a"));
+        lab.admin(&format!("backup restore {from} {to}")).succeeds();
+        lab.expect_contents("b", "diverged-3", &expected_image(&lab, "diverged"));
+    }
 }
 
 macro_rules! releases {
-    ($($module:ident: $release:literal),*) => {$(
+    ($($module:ident: $release:literal at $version:literal),*) => {$(
         mod $module {
             #[test]
             fn a_stopped_lab_resumes_with_its_catalog_in_etcd() {
-                super::resumes(concat!($release, "/stopped"));
+                super::resumes(concat!($release, "/stopped"), $version);
             }
 
             #[test]
             fn a_lab_in_mid_resync_finishes_it() {
-                super::resumes(concat!($release, "/mid-resync"));
+                super::resumes(concat!($release, "/mid-resync"), $version);
             }
 
             #[test]
             fn a_lab_that_lost_power_resumes() {
-                super::resumes(concat!($release, "/power-loss"));
+                super::resumes(concat!($release, "/power-loss"), $version);
             }
 
             #[test]
             fn its_backups_are_restored() {
-                super::its_backups_are_restored(concat!($release, "/mid-resync"));
+                super::its_backups_are_restored(concat!($release, "/mid-resync"), $version);
             }
         }
     )*};
 }
 
-releases!(v0_4_0: "0.4.0", v0_4_1: "0.4.1");
+releases!(v0_4_0: "0.4.0" at 19, v0_4_1: "0.4.1" at 19, v0_5_0: "0.5.0" at 20);
 
 #[test]
 fn a_folder_of_0_4_0_is_untouched_until_a_manager_has_gone_on() {

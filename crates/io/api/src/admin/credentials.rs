@@ -50,6 +50,30 @@ pub struct CredentialView {
     pub rights: Option<String>,
     pub expires: Option<String>,
     pub revoked: bool,
+    /// For a gateway that has been heard, which volumes it may reach.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reaches: Option<String>,
+}
+
+/// What a gateway is to reach beside the volumes that are attached to it. It replaces what was allowed before.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct AllowGateway {
+    /// Every volume, attached or not.
+    #[serde(default)]
+    pub all_volumes: bool,
+    /// The volumes of the hosts with these names. A name that ends in `*` stands for all that begin so.
+    #[serde(default)]
+    pub hosts: std::collections::BTreeSet<String>,
+}
+
+/// How far a change of what a gateway reaches has got.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct GatewayScope {
+    pub reaches: String,
+    /// Whether every process that reports has saved it.
+    pub is_enforced: bool,
+    /// The nodes that do not report. They go by what was allowed before, until they reach a manager.
+    pub unheard: Vec<String>,
 }
 
 /// The query string of a revocation.

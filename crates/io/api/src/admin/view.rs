@@ -50,10 +50,13 @@ pub struct Status {
     /// The other volumes whose guest no gateway of some site would serve as its present one does.
     #[serde(default)]
     pub served_at_one_site: Vec<Name>,
+    /// The guests of libvirt that are paused, fenced or yet to be started, at the gateways that report.
+    #[serde(default)]
+    pub guests: Vec<super::GuestView>,
     /// The gateways whose settings let a client write over TCP without a grant.
     #[serde(default)]
     pub anonymous_writes_at: Vec<String>,
-    /// The nodes that encrypt what they store. One that has not reported is in neither this list nor the next.
+    /// The nodes that encrypt what they store. One that has never reported is in neither this list nor the next.
     #[serde(default)]
     pub encrypted_nodes: Vec<String>,
     /// The nodes that do not.
@@ -101,6 +104,8 @@ pub enum FaultKind {
     PathWouldFail,
     /// At least one packet in twenty to the peer is lost.
     PathLosesPackets,
+    /// A gateway has `serve_unattached`, and may not reach every volume.
+    BeyondScope,
 }
 
 impl Status {
@@ -255,6 +260,14 @@ pub struct GroupView {
     /// Whether a node that has one of its copies encrypts what it stores. Its backups then are encrypted.
     #[serde(default)]
     pub encrypted: bool,
+    /// The nodes with a copy of which nobody knows whether they encrypt, as after the loss of the catalog.
+    #[serde(default)]
+    pub encryption_unknown_at: Vec<String>,
+    /// The hosts that are fenced. They get none of its new volumes, and nothing through a set of hosts.
+    #[serde(default)]
+    pub fenced_hosts: Vec<Name>,
+    #[serde(default)]
+    pub labels: super::Labels,
     #[serde(flatten)]
     pub options: GroupOptions,
     pub volumes: usize,
@@ -341,6 +354,9 @@ pub struct CopyView {
     /// leave, and the witness does not wait for its answers.
     #[serde(default)]
     pub too_slow: bool,
+    /// Whether the copy has never been in sync, so that it has no image to promote.
+    #[serde(default)]
+    pub is_new: bool,
     /// Whether the copy is being replaced. It is dropped once its replacement is in sync.
     pub leaving: bool,
     /// The bytes that failed their checksum and were repaired from another copy, since the node
@@ -476,6 +492,8 @@ pub struct VolumeView {
     /// Null until an upgrade from 0.4 has been finalised.
     #[serde(default)]
     pub nvme: Option<super::NamespaceView>,
+    #[serde(default)]
+    pub labels: super::Labels,
 }
 
 /// The client whose grant may write a volume, or one of its seats.
@@ -562,10 +580,4 @@ pub enum EventKind {
     Placement,
     /// Data has been lost or given up, or may have been.
     Warning,
-}
-
-/// The body of every reply whose status is not a success.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct ErrorBody {
-    pub error: String,
 }

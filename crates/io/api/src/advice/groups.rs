@@ -22,6 +22,8 @@ pub(super) enum Problem {
     NeedsCatalog,
     /// The current copies are silent, and the given site has an older image.
     SurvivorLost(Site),
+    /// The current copies are silent, and the others have never been in sync.
+    OnlyImagesLost,
     /// Some shard has no image at either site, and the others could go on at this site.
     LostVolumes(Site),
     /// No copy is current, and this site's images are the best to go on from.
@@ -168,6 +170,11 @@ fn outage(group: &GroupView, context: ClusterContext) -> Problem {
         Problem::Arbitrating
     } else if let Some(plan) = best.filter(|plan| plan.loses_nothing()) {
         Problem::NeedsNodesOrPromotion(plan.site)
+    } else if best.is_none()
+        && !any(&|copy| !copy.is_new && !is_missed(copy))
+        && any(&|copy| copy.is_new)
+    {
+        Problem::OnlyImagesLost
     } else {
         let site = Site::BOTH.into_iter().find(has_old_image).or(best.map(|plan| plan.site));
         site.map_or(Problem::NeedsNodes, Problem::SurvivorLost)
@@ -181,6 +188,7 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
         Problem::NoCopy
         | Problem::NeedsCatalog
         | Problem::SurvivorLost(_)
+        | Problem::OnlyImagesLost
         | Problem::LostVolumes(_)
         | Problem::NoCurrentCopy(_)
         | Problem::NeedsWitnessAndLacksNode
@@ -211,7 +219,10 @@ pub(super) fn advise(problem: Problem, groups: &[&GroupView]) -> Advice {
 }
 
 fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
-    let (first, name) = (groups[0], &groups[0].name);
+    // The group with the most at risk is the example.
+    let at_risk = |it: &&GroupView| it.at_risk.as_ref().map(|it| (it.bytes, it.writes));
+    let first = groups.iter().copied().rev().max_by_key(at_risk).expect("a problem has a group");
+    let name = &first.name;
     let them = match groups.len() {
         1 => format!("group {name}"),
         many => count(many as u64, "group"),
@@ -246,7 +257,16 @@ fn remedy(problem: Problem, groups: &[&GroupView]) -> String {
         ),
         Problem::SurvivorLost(site) => format!(
             "Bring back {} for {them}, and nothing is lost. Failing that, `twinsite group promote \
-             {name} --site {site}` shows what going on from site {site}'s image would cost.",
+             {name} --site {site}` shows what going on from site {site}'s image would cost.{}",
+            awaited(),
+            match groups.len() {
+                1 => String::new(),
+                _ => format!(" `twinsite group promote --all --site {site}` shows it for all."),
+            }
+        ),
+        Problem::OnlyImagesLost => format!(
+            "Bring back {} for {them}, and nothing is lost. No other copy has ever been in sync, so \
+             there is nothing to promote. If the data is gone for good, restore a backup.",
             awaited()
         ),
         Problem::LostVolumes(site) => {

@@ -2,6 +2,7 @@
 //! groups with the same problem share one piece of advice.
 
 mod groups;
+mod guests;
 mod maintenance;
 mod processes;
 mod volumes;
@@ -75,6 +76,7 @@ pub fn of(status: &Status, context: ClusterContext) -> Vec<Advice> {
     if advice.is_empty() {
         advice.extend(processes::advise(status, [FaultKind::PeerUnreachable]));
     }
+    advice.extend(guests::advise(status));
     advice.extend(processes::filling_nodes(status));
     advice.extend(volumes::advise(status));
     advice.extend(processes::lack_of_redundancy(status));

@@ -57,6 +57,7 @@ pub(super) fn faults(status: &Status) -> impl Iterator<Item = Advice> {
         FaultKind::RunsTwice,
         FaultKind::CertificateExpired,
         FaultKind::UnknownNode,
+        FaultKind::BeyondScope,
         FaultKind::RequestsFail,
         FaultKind::OwnSiteUnreachable,
         FaultKind::SlowDisk,
@@ -102,6 +103,13 @@ pub(super) fn advise<const N: usize>(
                 format!(
                     "Run `twinsite certificates --renew` for {names}: with an expired certificate, \
                      a connection that is lost cannot be made again."
+                ),
+            ),
+            FaultKind::BeyondScope => Advice::urgent(
+                "A gateway offers volumes that it may not reach",
+                format!(
+                    "The settings of {names} have `serve_unattached`, but the nodes refuse the volumes \
+                     that are not attached. Turn that off, or run `twinsite credential allow NAME --all-volumes`."
                 ),
             ),
             FaultKind::RunsTwice => Advice::urgent(

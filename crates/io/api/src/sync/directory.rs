@@ -8,6 +8,7 @@ use twinsite_protocol::types::fence::{AttachmentEpoch, NameHash, Revocations};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::limit::VolumeLimits;
+use twinsite_protocol::types::scope::Pass;
 use twinsite_protocol::types::snapshot::SnapshotId;
 use twinsite_protocol::util::since_20;
 
@@ -62,6 +63,9 @@ pub struct Listing {
     /// For those of its `hosts` that are registered.
     #[serde(default, with = "since_20")]
     pub admissions: BTreeMap<Name, Admission>,
+    /// The last that this gateway has been given. It needs one that has ended, to say that its clients have left.
+    #[serde(default, with = "since_20")]
+    pub pass: Option<Pass>,
 }
 
 impl Listing {
@@ -84,9 +88,7 @@ pub fn follow_revocations(hosts: &mut BTreeMap<Name, AttachmentEpoch>, revoked: 
         if *epoch <= renaming && epoch.0 < revoked.last_detachment(NameHash::of(host.as_str())).0 {
             return false;
         }
-        if revoked.contains(*epoch) && *epoch >= revoked.oldest_kept_epoch() {
-            *epoch = renaming.max(*epoch);
-        }
+        *epoch = revoked.renewed(*epoch);
         !revoked.contains(*epoch)
     });
 }
@@ -193,13 +195,14 @@ impl Directory {
                 if let Some(known) = self.volumes.get_mut(&name) {
                     if known.address == listing.address {
                         listing.revoked.merge(&known.revoked);
+                        listing.pass = listing.pass.or_else(|| known.pass.clone());
                         follow_revocations(&mut listing.hosts, &listing.revoked);
                         // A catalog that has gone back must not renew a grant that a promotion has ended.
                         for (host, admission) in &known.admissions {
                             let ordered =
                                 listing.admissions.entry(host.clone()).or_insert(*admission);
                             if ordered.serial <= admission.serial {
-                                *ordered = *admission;
+                                *ordered = Admission { limit: ordered.limit, ..*admission };
                             }
                         }
                         listing.admissions.retain(|host, _| listing.hosts.contains_key(host));
@@ -235,7 +238,7 @@ impl Directory {
                         let name = NameHash::of(host.as_str());
                         listing.revoked.last_detachment(name) <= known.revoked.last_detachment(name)
                     });
-                    Listing { hosts, ..listing }
+                    Listing { hosts, pass: known.pass.clone().or(listing.pass), ..listing }
                 });
                 listing.is_some_and(|listing| self.apply(GatewayOrder::Publish(name, listing)))
             }
@@ -286,6 +289,7 @@ mod tests {
             logged_name: None,
             namespace: None,
             admissions: BTreeMap::new(),
+            pass: None,
             revoked: Revocations::default(),
             limits: VolumeLimits::default(),
         }
@@ -370,6 +374,7 @@ mod tests {
             logged_name: None,
             namespace: None,
             admissions: BTreeMap::new(),
+            pass: None,
             address: VolumeAddress { group: GroupId(1), shard: ShardIndex(0), volume: VolumeId(1) },
             placements: Vec::new(),
             revision: 1,

@@ -9,6 +9,8 @@ use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::fence::{AttachmentEpoch, NameHash};
 use twinsite_protocol::types::ids::{GroupId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::position::Era;
+use twinsite_protocol::types::scope::Scope;
+use twinsite_protocol::util::since_20;
 
 use crate::Name;
 
@@ -53,6 +55,9 @@ pub struct Admission {
     /// A later one has a greater.
     pub serial: AttachmentEpoch,
     pub era: Era,
+    /// The host's [limit](RegisteredHost::limit) then. Whoever has the name under another gets nothing by it.
+    #[serde(default, with = "since_20")]
+    pub limit: Option<NameHash>,
 }
 
 /// The latest word on a host's name. Of two, that with the higher revision holds.
@@ -68,6 +73,16 @@ pub struct RegisteredHost {
     pub nqn: String,
     pub site: Site,
     pub proof: HostProof,
+    /// Set if an operator has registered it: the patterns of that credential's groups. It is admitted to no other group.
+    #[serde(default, with = "since_20")]
+    pub groups: Option<String>,
+}
+
+impl RegisteredHost {
+    /// It stands for its `groups`.
+    pub fn limit(&self) -> Option<NameHash> {
+        self.groups.as_deref().map(NameHash::of)
+    }
 }
 
 /// How a caller shows that it is the host which it names.
@@ -89,12 +104,15 @@ impl fmt::Debug for HostProof {
 }
 
 /// Where a gateway listens for NVMe/TCP.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Portal {
     /// No other gateway has it.
     pub number: u16,
     pub site: Site,
     pub address: SocketAddr,
+    /// Which hosts the gateway may serve, unless that is all.
+    #[serde(default, with = "twinsite_protocol::util::since_20")]
+    pub scope: Option<Scope>,
 }
 
 /// By the names of the gateways.
@@ -104,9 +122,10 @@ pub type Portals = BTreeMap<Name, Portal>;
 /// gateways, and a new gateway changes the choice only for the hosts that it gets.
 pub fn portals_for(portals: &Portals, host: &Name, site: Site) -> Vec<Portal> {
     let mut ranked = Vec::from_iter(portals);
+    ranked.retain(|(_, it)| it.scope.as_ref().is_none_or(|it| it.serves(host.as_str())));
     ranked.sort_by_cached_key(|(gateway, _)| NameHash::of(&format!("{gateway} {host} {gateway}")));
     let of_site = |is_own: bool| {
-        let all = ranked.iter().map(|it| *it.1);
+        let all = ranked.iter().map(|it| it.1.clone());
         all.filter(move |it| (it.site == site) == is_own).take(PORTALS_PER_SITE)
     };
     of_site(true).chain(of_site(false)).collect()
@@ -124,7 +143,11 @@ pub struct NvmeDirectory {
 impl NvmeDirectory {
     /// Returns whether that is news.
     pub(super) fn register(&mut self, name: Name, registration: Registration) -> bool {
-        let is_news = self.hosts.get(&name).is_none_or(|it| it.revision < registration.revision);
+        // One revision lacks its host, or has it, as the gateway's scope changes.
+        let is_news = self
+            .hosts
+            .get(&name)
+            .is_none_or(|it| it.revision <= registration.revision && *it != registration);
         if is_news {
             self.hosts.insert(name, registration);
         }
@@ -176,7 +199,10 @@ mod tests {
         let portals = Portals::from_iter((0..16).map(|number| {
             let (site, address) =
                 (Site::BOTH[usize::from(number % 2)], ([10, 0, 0, 1], number).into());
-            (format!("gateway-{number}").parse().unwrap(), Portal { number, site, address })
+            (
+                format!("gateway-{number}").parse().unwrap(),
+                Portal { number, site, address, scope: None },
+            )
         }));
         let mut hosts = [0; 16];
         for host in 0..400 {

@@ -1,4 +1,5 @@
 //! The removed nodes and the revoked names, which every process uses to refuse their credentials.
+//! What the gateways may reach is passed on and kept with them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::{fmt, io};
 use serde::{Deserialize, Serialize};
 use twinsite_identity::{Credential, Role};
 use twinsite_protocol::types::ids::NodeId;
+use twinsite_protocol::types::scope::Scopes;
 use twinsite_protocol::util::{codec, since_20};
 
 /// The most names that can be revoked.
@@ -66,29 +68,39 @@ pub struct SignedRemovals {
     /// The names whose certificates have been revoked.
     #[serde(default, with = "since_20")]
     pub revoked: BTreeSet<String>,
+    #[serde(default, with = "since_20")]
+    pub scopes: Scopes,
 }
 
 impl SignedRemovals {
     /// It has the names that `signer` refuses.
     pub fn new(removals: Removals, signer: &Credential) -> SignedRemovals {
+        SignedRemovals::with_scopes(removals, Scopes::default(), signer)
+    }
+
+    pub fn with_scopes(removals: Removals, scopes: Scopes, signer: &Credential) -> SignedRemovals {
         let revoked = signer.revoked().names();
-        let (certificate, signature) = signer.sign(&statement(&removals, &revoked));
-        SignedRemovals { removals, certificate, signature, revoked }
+        let (certificate, signature) = signer.sign(&statement(&removals, &revoked, &scopes));
+        SignedRemovals { removals, certificate, signature, revoked, scopes }
     }
 
     /// Whether a manager has signed the list, under an authority that `reader` trusts.
     pub fn is_genuine(&self, reader: &Credential) -> bool {
-        let SignedRemovals { removals, certificate, signature, revoked } = self;
-        let signer = reader.signer_of(&statement(removals, revoked), certificate, signature);
+        let SignedRemovals { removals, certificate, signature, revoked, scopes } = self;
+        let signer =
+            reader.signer_of(&statement(removals, revoked, scopes), certificate, signature);
         signer.is_some_and(|it| it.role() == Role::Manager)
     }
 }
 
-/// Without revoked names it is what 0.4.1 signs.
-fn statement(removals: &Removals, revoked: &BTreeSet<String>) -> Vec<u8> {
+/// Without revoked names and scopes it is what 0.4.1 signs.
+fn statement(removals: &Removals, revoked: &BTreeSet<String>, scopes: &Scopes) -> Vec<u8> {
     let mut statement = codec::to_vec(&("removals", removals));
-    if !revoked.is_empty() {
+    if !revoked.is_empty() || !scopes.is_empty() {
         codec::append(revoked, &mut statement);
+    }
+    if !scopes.is_empty() {
+        codec::append(scopes, &mut statement);
     }
     statement
 }
@@ -103,6 +115,8 @@ pub struct SavedRemovals {
     /// Every name that any of them has revoked.
     #[serde(default, with = "since_20")]
     pub revoked: BTreeSet<String>,
+    #[serde(default, with = "since_20")]
+    pub scopes: Scopes,
 }
 
 type Enforce = dyn Fn(&SavedRemovals) -> io::Result<()> + Send + Sync;
@@ -135,7 +149,9 @@ impl KnownRemovals {
         let mut enforced = self.durable.enforced.clone();
         enforced.merge(&signed.removals);
         let revoked = &self.durable.revoked | &signed.revoked;
-        let removals = SavedRemovals { enforced, signed: Some(signed), revoked };
+        let mut scopes = self.durable.scopes.clone();
+        scopes.merge(&signed.scopes);
+        let removals = SavedRemovals { enforced, signed: Some(signed), revoked, scopes };
         let outcome = (self.enforce)(&removals);
         let was_failing = std::mem::replace(&mut self.failing, outcome.is_err());
         match outcome {

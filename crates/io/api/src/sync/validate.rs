@@ -48,7 +48,7 @@ impl Validate for Removals {
 
 impl Validate for SignedRemovals {
     fn validate(&self) -> Validity {
-        at_most(self.revoked.len(), super::REVOKED_MAX)?;
+        at_most(self.revoked.len(), super::REVOKED_MAX).and(self.scopes.validate())?;
         at_most(self.certificate.len(), TEXT_LEN_MAX).and(self.removals.validate())
     }
 }
@@ -75,7 +75,8 @@ impl ValidateBody for NodeReport {
 /// The manager keeps one report for each gateway, and adopts only names, hosts and detachments from it.
 impl ValidateBody for GatewayReport {
     fn validate_body(&self) -> Validity {
-        Ok(())
+        let is_bounded = crate::TroubledGuest::are_within_limits(&self.status.guests);
+        require(is_bounded, "no gateway reports so many guests, or so long a name")
     }
 }
 

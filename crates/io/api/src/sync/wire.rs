@@ -26,7 +26,7 @@ use super::{
 };
 use crate::Name;
 
-// Bodies change only as `docs/formats.md` says.
+// Bodies change only as `docs/dev/formats.md` says.
 pub const NODE_PATH: &str = "/sync/node";
 pub const EXPORT_CHUNK_PATH: &str = "/sync/excerpt";
 pub const GATEWAY_PATH: &str = "/sync/gateway";
@@ -172,6 +172,9 @@ pub struct GatewayStatus {
     /// Where it listens for NVMe/TCP.
     #[serde(default, with = "twinsite_protocol::util::since_20")]
     pub nvme: Option<std::net::SocketAddr>,
+    /// What the keeper of its machine's guests has last said.
+    #[serde(default, with = "twinsite_protocol::util::since_20")]
+    pub guests: Vec<crate::TroubledGuest>,
 }
 
 /// How long a volume's successful requests have taken at one gateway.

@@ -1,5 +1,6 @@
 //! The first phase: the client learns about the exports, and picks one.
 
+mod listing;
 mod lookout;
 mod negotiation;
 mod options;

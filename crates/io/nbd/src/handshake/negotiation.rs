@@ -2,6 +2,7 @@
 
 use bytes::BufMut;
 
+use super::listing::Listing;
 use super::options::{ClientOption, Contexts, InfoRequest};
 use super::{Ending, Negotiated, Security, Selected, Session};
 use crate::wire::{allocation, dirty_bitmap, export_flag, info, magic, option, option_reply};
@@ -24,6 +25,7 @@ pub(super) struct Negotiation<'a, B> {
     security: Security<'a>,
     structured: bool,
     selection: Option<Selection>,
+    listing: Listing,
     idle_options: u32,
 }
 
@@ -53,6 +55,7 @@ impl<'a, B: Exports> Negotiation<'a, B> {
             security,
             structured: false,
             selection: None,
+            listing: Listing::default(),
             idle_options: 0,
         }
     }
@@ -89,9 +92,13 @@ impl<'a, B: Exports> Negotiation<'a, B> {
                 out.ack();
                 ending = Some(Ending::Leave);
             }
-            Some(ClientOption::List) => out.names(self.backend.list(self.security.host())),
+            Some(ClientOption::List) => {
+                self.listing.begin();
+                out.names(self.backend.list(self.security.host()));
+            }
             Some(ClientOption::Info(info_request)) => {
-                let found = self.backend.find(info_request.export, self.caller()).await;
+                let caller = self.caller();
+                let found = self.listing.find(self.backend, info_request.export, caller).await;
                 if let Some(export) = out.accept(info_request.export, found) {
                     self.describe(&info_request, &export, &mut out);
                 }
@@ -164,7 +171,7 @@ impl<'a, B: Exports> Negotiation<'a, B> {
         Ok(self.session(name, export))
     }
 
-    fn describe(&self, asked: &InfoRequest<'_>, export: &Export<B::Volume>, out: &mut Replies) {
+    fn describe<V>(&self, asked: &InfoRequest<'_>, export: &Export<V>, out: &mut Replies) {
         let sizes = [BLOCK_MIN, BLOCK_PREFERRED, PAYLOAD_MAX].map(u32::to_be_bytes);
         let (size, flags) = (export.size.to_be_bytes(), self.export_flags(export).to_be_bytes());
         out.add(option_reply::INFO, &[&info::EXPORT.to_be_bytes(), &size, &flags]);
@@ -218,7 +225,7 @@ impl<'a, B: Exports> Negotiation<'a, B> {
         out.accept(name, self.backend.check_name(name, self.caller()).await)
     }
 
-    fn export_flags(&self, export: &Export<B::Volume>) -> u16 {
+    fn export_flags<V>(&self, export: &Export<V>) -> u16 {
         use export_flag::*;
         let writing = if export.is_read_only { READ_ONLY } else { TRIM | WRITE_ZEROES | FAST_ZERO };
         let only_if = |holds, flag| if holds { flag } else { 0 };

@@ -146,6 +146,13 @@ impl<V> Connection<V> {
         }
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        matches!(self.step, Step::Header)
+            && self.shedding.is_none()
+            && self.inbox.is_empty()
+            && self.outbox.in_flight() == 0
+    }
+
     pub(super) fn close(
         mut self,
         ending: Result<(), ConnectionError>,
@@ -153,13 +160,9 @@ impl<V> Connection<V> {
         backend: &mut impl Backend<Volume = V>,
     ) {
         let socket = &self.stream.socket;
-        let is_idle = matches!(self.step, Step::Header)
-            && self.shedding.is_none()
-            && self.inbox.is_empty()
-            && self.outbox.in_flight() == 0;
         let has_closed_in_order = matches!(ending, Err(ConnectionError::Gone))
             && self.has_received
-            && is_idle
+            && self.is_idle()
             && !socket.is_tcp();
         let is_answered = (ending.is_ok() || has_closed_in_order)
             && !(socket.has_failed() || socket.has_unacknowledged())

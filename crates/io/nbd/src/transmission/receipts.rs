@@ -6,7 +6,7 @@ use super::stream::Stream;
 const REPLY_MIN: u64 = 16;
 
 /// How many replies a client's machine is taken to hold unread, where nothing shows it. That many fill the
-/// receive buffer of 128 KiB that Linux starts with. See `docs/limits.md`.
+/// receive buffer of 128 KiB that Linux starts with. See `docs/dev/limits.md`.
 const UNSEEN_MAX: u64 = 8192;
 
 /// If a cookie has not come back after so many further replies, a newer one is watched.

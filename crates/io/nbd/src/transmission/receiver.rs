@@ -16,13 +16,14 @@ use super::client_socket::PriorConnection;
 use super::connection::Connection;
 use super::payload::Arrival;
 use super::probe::was_seen_lately;
-use super::request::{Action, Request};
+use super::request::{Action, Request, zeros};
 use super::turn::Turn;
 use crate::wire::command;
 use crate::{Backend, Command, ConnectionError, OVERDUE_MIN, RequestInfo};
 
-/// How often the backend is asked whether a request is overdue, once it may be.
+/// How often the backend is asked whether a request is overdue, once it may be: near its deadline, and before that.
 const DEADLINE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const EARLY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// How often a read that waits finds out whether a newer connection waits for it.
 const NEWCOMER_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -328,7 +329,8 @@ impl<V> Connection<V> {
                 self.outbox.share.set_payload(0);
                 return Poll::Ready(self.shed(turn, pending));
             }
-            turn.again_at(turn.now + DEADLINE_POLL_INTERVAL);
+            let left = info.since + backend.deadline() - turn.now;
+            turn.again_at(turn.now + left.clamp(DEADLINE_POLL_INTERVAL, EARLY_POLL_INTERVAL));
         }
         Poll::Pending
     }
@@ -343,6 +345,7 @@ impl<V> Connection<V> {
                 Command::Write { offset, data: std::mem::take(&mut pending.payload).into() }
             }
             Ok(Action::Zero) => Command::Zero { offset, len },
+            Ok(Action::Fill) => Command::Write { offset, data: zeros(context.header.len) },
             Ok(Action::Map) => Command::Map { offset, len },
             Ok(Action::Flush) => Command::Flush,
         };

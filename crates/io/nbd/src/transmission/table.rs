@@ -29,6 +29,9 @@ use crate::{Answer, Backend, Client, ConnectionError, Failure, Proof};
 const TURNS_MAX: usize = 32;
 const WRITES_MAX: usize = 64;
 
+/// A poll also ends after so many bytes, which the backend then finds in the processor's cache.
+const POLL_BYTES_MAX: usize = 512 << 10;
+
 const EVENTS_MAX: usize = 1024;
 
 /// A timer takes a millisecond or two, so the table asks to be polled again for anything this close.
@@ -239,6 +242,17 @@ impl<V> Table<V> {
         })
     }
 
+    /// Ends a connection as if its client had closed it, provided that the client has read every reply and
+    /// sent nothing since. A client that reconnects then learns the export's size anew.
+    pub fn close_if_idle(&mut self, key: Key) {
+        if self.has_read_all_replies(key)
+            && let Some(entry) = find(&mut self.places, key).filter(|it| it.connection.is_idle())
+        {
+            entry.error = Some(io::ErrorKind::ConnectionReset.into());
+            self.wake(key);
+        }
+    }
+
     /// How many of the last replies that were queued the client may not have read.
     pub fn unread_replies(&mut self, key: Key) -> Option<u64> {
         let Connection { outbox, stream, .. } = &find(&mut self.places, key)?.connection;
@@ -279,10 +293,13 @@ impl<V> Table<V> {
         self.ring_alarms();
         // Sending may have caused a reset, so the kernel is asked after that, and before any turn.
         self.collect_events(cx);
-        let turns = self.due.len().min(TURNS_MAX);
+        let (turns, mut handled) = (self.due.len().min(TURNS_MAX), 0);
         for _ in 0..turns {
             let key = self.due.pop_front().expect("they have been counted");
-            self.advance(key, backend);
+            handled += self.advance(key, backend);
+            if handled >= POLL_BYTES_MAX {
+                break;
+            }
         }
         if turns > 0 && self.sockets.has_several() {
             self.end_closed(cx, backend);
@@ -362,15 +379,18 @@ impl<V> Table<V> {
         self.wake(key);
     }
 
-    fn advance(&mut self, key: Key, backend: &mut impl Backend<Volume = V>) {
-        let Some(entry) = find(&mut self.places, key) else { return };
+    /// Returns the bytes that it has handled.
+    fn advance(&mut self, key: Key, backend: &mut impl Backend<Volume = V>) -> usize {
+        let Some(entry) = find(&mut self.places, key) else { return 0 };
         entry.is_due = false;
         if let Some(error) = entry.error.take() {
-            return self.remove(key, Err(error.into()), backend);
+            self.remove(key, Err(error.into()), backend);
+            return 0;
         }
         let mut turn = Turn::new(&mut self.buffer);
         if let Poll::Ready(ending) = entry.connection.advance(&mut turn, backend) {
-            return self.remove(key, ending, backend);
+            self.remove(key, ending, backend);
+            return 0;
         }
         entry.queue_replies(&mut self.answered);
         if let Some(time) = turn.next()
@@ -380,9 +400,11 @@ impl<V> Table<V> {
             self.alarms.push(Reverse((time, key)));
         }
         entry.error = entry.watch_for_room(self.epoll.as_ref()).err();
+        let handled = turn.handled();
         if turn.is_used_up() || entry.error.is_some() {
             self.wake(key);
         }
+        handled
     }
 
     fn remove(

@@ -37,6 +37,10 @@ impl<'a> Turn<'a> {
         self.handled += bytes;
     }
 
+    pub(super) fn handled(&self) -> usize {
+        self.handled
+    }
+
     /// Whether the connection must give way. It then gets another turn after the others.
     pub(super) fn is_used_up(&self) -> bool {
         self.handled >= BYTES_MAX

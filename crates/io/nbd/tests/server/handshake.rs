@@ -1,5 +1,11 @@
-use twinsite_nbd::ConnectionError;
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use twinsite_nbd::rig::{Backend, Reply};
 use twinsite_nbd::wire::{allocation, command, errno, option, option_reply};
+use twinsite_nbd::{Caller, Command, ConnectionError, Export, Refusal, RequestInfo};
 
 use crate::client::*;
 
@@ -78,4 +84,52 @@ fn each_invalid_handshake_ends_with_its_reason() {
     assert!(matches!(ending(3, b"GET / HTTP/1.1"), OptionMagic(_)));
     assert!(matches!(ending(3, b"IHAVEOPT\0\0\0\x07\xff\xff\xff\xff"), OptionTooLong(_)));
     assert!(matches!(ending(3, &encode_option(option::EXPORT_NAME, b"nope")), UnknownExport(_)));
+}
+
+/// It has 1,000 exports, takes 2 ms to find one, and makes each as large as its number and `growth` together.
+#[derive(Default)]
+struct Distant {
+    growth: Cell<u64>,
+}
+
+impl Backend for Distant {
+    type Volume = ();
+    type Permit = ();
+
+    fn list(&self, _: Option<&str>) -> Vec<String> {
+        (0..1000).map(|it| it.to_string()).collect()
+    }
+
+    async fn find(&self, name: &str, _: Caller<'_>) -> Result<Export<()>, Refusal> {
+        sleep(Duration::from_millis(2)).await;
+        Ok(Export::new(name.parse::<u64>().unwrap() + self.growth.get(), ()))
+    }
+
+    async fn permit(&self, (): &(), _: RequestInfo) {}
+
+    fn submit(&self, (): &(), _: Command, _: Reply, (): ()) {}
+}
+
+#[test]
+fn a_listing_looks_exports_up_together_but_nobody_else_gets_an_old_answer() {
+    async fn size(client: &mut Client, code: u32, export: u64) -> u64 {
+        let replies = client.option(code, &info_request(&export.to_string())).await;
+        u64::from_be_bytes(*replies[0].1[2..].first_chunk().unwrap())
+    }
+    for (code, next, pause) in
+        [(option::GO, 900, 0), (option::INFO, 901, 0), (option::INFO, 900, 2)]
+    {
+        run(async {
+            let (backend, began) = (Rc::new(Distant::default()), Instant::now());
+            let mut client = Client::new(backend.clone()).greet(3).await;
+            client.option(option::LIST, &[]).await;
+            for export in 0..900 {
+                assert_eq!(size(&mut client, option::INFO, export).await, export);
+            }
+            assert!(began.elapsed() < Duration::from_millis(200));
+            backend.growth.set(4096);
+            sleep(Duration::from_secs(pause)).await;
+            assert_eq!(size(&mut client, code, next).await, next + 4096);
+        });
+    }
 }

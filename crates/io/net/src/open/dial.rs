@@ -24,6 +24,12 @@ use crate::wire::{ConnectionId, Hello, HelloError};
 /// The least time from the start of one attempt to the start of the next.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// A node whose disk is full or has hung closes each connection as soon as it is open, for as long as that
+/// lasts. Once this many in a row have lasted less than [`BRIEF`], the pause is [`REBUFFED_PAUSE`].
+const REBUFFS_MAX: u32 = 10;
+const BRIEF: Duration = Duration::from_millis(200);
+const REBUFFED_PAUSE: Duration = Duration::from_secs(1);
+
 /// The timeout for a TCP connect. A cut link returns no error, so this bounds how soon a healed
 /// link is noticed.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,7 +53,7 @@ pub(crate) async fn dial_forever(
     let mut lost: Option<Instant> = None;
     // A name's addresses are tried in turn, so that one which drops packets cannot hide the others.
     let mut turn = 0;
-    let (mut site, mut is_first) = (None, true);
+    let (mut site, mut is_first, mut rebuffs) = (None, true, 0_u32);
     loop {
         endpoint.revocations.wait_until_accepted(peer).await;
         endpoint.mutes.lifted(peer).await;
@@ -55,7 +61,7 @@ pub(crate) async fn dial_forever(
             true => None,
             false => endpoint.turns.take(peer, site, &mut hurries).await,
         };
-        let retry_at = Instant::now() + RETRY_PAUSE;
+        let mut retry_at = Instant::now() + RETRY_PAUSE;
         let eager = paced.is_none() && lost.is_some_and(|at| at.elapsed() < EAGER_FOR);
         let attempt = async {
             let mut addresses = resolve(&endpoint.names, &address).await?;
@@ -74,7 +80,12 @@ pub(crate) async fn dial_forever(
                 let (in_use, dropped) = oneshot::channel();
                 let opened = Opened { in_use: Some(in_use), ..opened };
                 let _ = endpoint.opened.send(opened).await;
+                let opened_at = Instant::now();
                 let _ = dropped.await;
+                rebuffs = if opened_at.elapsed() < BRIEF { rebuffs.saturating_add(1) } else { 0 };
+                if rebuffs >= REBUFFS_MAX {
+                    retry_at = opened_at + REBUFFED_PAUSE;
+                }
                 path.note_closed();
                 lost = Some(Instant::now());
             }

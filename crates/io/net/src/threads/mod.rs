@@ -15,6 +15,7 @@ mod lane;
 mod post;
 #[cfg(test)]
 mod tests;
+mod tripwire;
 mod worker;
 
 use std::io;

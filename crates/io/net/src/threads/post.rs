@@ -12,13 +12,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Poll;
-use std::thread::{self, Thread};
+use std::thread;
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
 use twinsite_busy_poll::errands::{self, Errand};
 
 use super::here;
+use super::tripwire::{ERRANDS_MAX, Tripwire};
 
 /// The size of a thread's stack, which is that of a main thread's.
 const STACK: usize = 8 << 20;
@@ -39,12 +40,13 @@ pub(super) struct Post {
     watch: Arc<Watch>,
 }
 
-/// Watches a process's posts, on a thread that sleeps for as long as no errands are run.
+/// Watches a process's posts, on a thread that sleeps for as long as errands are few and quick.
 #[derive(Default)]
 pub(super) struct Watch {
     /// Each post, and its `trips` at the last look.
     posts: Mutex<Vec<(Arc<Post>, u64)>>,
-    thread: OnceLock<Thread>,
+    /// It is set once the thread runs.
+    wire: OnceLock<Arc<Tripwire>>,
     is_asleep: AtomicBool,
 }
 
@@ -61,50 +63,56 @@ impl Watch {
         let post =
             Arc::new(Post { name, polls, runtime, work: work.into(), trips: 1.into(), watch });
         let mut posts = self.posts.lock().expect("nothing panics under this lock");
-        if self.thread.get().is_none() {
-            let this = self.clone();
-            let started =
-                thread::Builder::new().name("errands".into()).spawn(move || this.run())?;
-            self.thread.get_or_init(|| started.thread().clone());
+        if self.wire.get().is_none() {
+            let wire = Arc::new(Tripwire::new(LOOK_PERIOD)?);
+            let (this, its_wire) = (self.clone(), wire.clone());
+            thread::Builder::new().name("errands".into()).spawn(move || this.run(&its_wire))?;
+            self.wire.get_or_init(|| wire);
         }
         post.staff(1)?;
         posts.push((post, 0));
         Ok(())
     }
 
-    fn run(&self) {
+    fn run(&self, wire: &Tripwire) {
         loop {
-            if !self.look() {
+            let mut has_errands = self.look();
+            if !has_errands {
                 self.is_asleep.store(true, SeqCst);
                 // An errand that began meanwhile may have missed that.
-                if !self.look() {
-                    thread::park();
+                has_errands = self.look();
+                if !has_errands {
+                    wire.wait();
                 }
                 self.is_asleep.store(false, SeqCst);
             }
-            thread::sleep(LOOK_PERIOD);
+            if has_errands {
+                thread::sleep(LOOK_PERIOD);
+            }
         }
     }
 
-    /// Returns whether any post has been on an errand since the last look.
+    /// Returns whether any post is on an errand, or they have had many since the last look.
     fn look(&self) -> bool {
-        let mut has_errands = false;
+        let (mut has_errands, mut steps) = (false, 0);
         for (post, seen) in &mut *self.posts.lock().expect("nothing panics under this lock") {
             let trips = post.trips.load(SeqCst);
-            let (is_away, is_same) = (trips % 2 == 1, std::mem::replace(seen, trips) == trips);
-            if is_away && is_same {
+            let (is_away, new_steps) = (trips % 2 == 1, trips - std::mem::replace(seen, trips));
+            if is_away && new_steps == 0 {
                 // If no thread can be started, the next look tries again.
                 _ = post.staff(trips);
             }
-            has_errands |= is_away || !is_same;
+            (has_errands, steps) = (has_errands || is_away, steps + new_steps);
         }
-        has_errands
+        has_errands || steps / 2 >= u64::from(ERRANDS_MAX / 2)
     }
 
-    fn wake(&self) {
-        if self.is_asleep.load(SeqCst) {
-            self.thread.get().expect("it was started before any post").unpark();
-        }
+    /// Runs an errand whose trip has been counted.
+    fn guard(&self, errand: &dyn Errand) {
+        let wire = self.wire.get().expect("it was started before any post");
+        let armed = self.is_asleep.load(SeqCst).then(|| wire.arm());
+        errand.run();
+        armed.into_iter().for_each(|it| wire.disarm(it));
     }
 }
 
@@ -119,8 +127,7 @@ impl Post {
             while post.trips.compare_exchange(trip, trip + 1, SeqCst, SeqCst).is_ok() {
                 let errand = post.work_until_errand();
                 trip = post.trips.fetch_add(1, SeqCst) + 1;
-                post.watch.wake();
-                errand.run();
+                post.watch.guard(&*errand);
             }
         };
         thread::Builder::new().name(self.name.clone()).stack_size(STACK).spawn(serve).map(drop)

@@ -15,6 +15,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -22,7 +23,7 @@ use twinsite_identity::PeerCertificate;
 
 pub(crate) use self::handshake::Configs;
 use self::records::{Keys, first_record};
-use crate::Error;
+use crate::{Error, stamp};
 
 /// The size of a stream's first read, in bytes. Most streams carry only small control messages.
 const INITIAL_READ_SIZE: usize = 1 << 10;
@@ -117,6 +118,33 @@ impl Socket {
         self.unopened.end += len;
         self.read_size *= if len == self.read_size { 2 } else { 1 };
         Poll::Ready(if len == 0 { Err(Error::Closed) } else { Ok(len) })
+    }
+
+    /// Reads up to `limit` bytes that the kernel has not reported. Returns how long the last of them have waited,
+    /// if there were fewer. The end of the stream and its errors are left to [`poll_read`](Socket::poll_read).
+    pub(crate) fn read_unreported(&mut self, limit: usize) -> Option<Duration> {
+        self.drop_consumed();
+        let start = self.unopened.end;
+        if self.incoming.len() < start + limit {
+            self.incoming.resize(start + limit, 0);
+        }
+        let (len, waited) =
+            stamp::receive(&self.tcp, &mut self.incoming[start..start + limit]).ok()?;
+        self.unopened.end += len;
+        (len < limit).then_some(waited)
+    }
+
+    /// Whether whatever is urgent will come padded. The rest of a record that has arrived in part may be short.
+    pub(crate) fn expects_padding(&self) -> bool {
+        self.keys.peer_pads && self.unopened.is_empty()
+    }
+
+    /// Makes what has just been sealed at least `len` bytes long.
+    pub(crate) fn pad_to(&mut self, len: usize) -> Result<(), Error> {
+        match len.saturating_sub(self.outgoing.len() - self.written) {
+            0 => Ok(()),
+            lacking => Ok(self.keys.pad(lacking, &mut self.outgoing)?),
+        }
     }
 
     /// Going back to the start of the buffer keeps to memory that is in the processor's cache.

@@ -41,6 +41,8 @@ pub(super) struct Keys {
     owes_update: bool,
     /// How many records have been opened since the last with data.
     empty_records: u32,
+    /// Whether the peer has sent a record of nothing but [padding](Keys::pad).
+    pub(super) peer_pads: bool,
 }
 
 struct Key {
@@ -65,7 +67,14 @@ pub(super) fn first_record(bytes: &[u8]) -> Result<Option<usize>, Error> {
 impl Keys {
     pub(super) fn new(secrets: ExtractedSecrets, schedule: Schedule) -> Result<Keys, Error> {
         let (sealing, opening) = (Key::new(secrets.tx)?, Key::new(secrets.rx)?);
-        Ok(Keys { schedule, sealing, opening, owes_update: false, empty_records: 0 })
+        Ok(Keys {
+            schedule,
+            sealing,
+            opening,
+            owes_update: false,
+            empty_records: 0,
+            peer_pads: false,
+        })
     }
 
     /// Appends `plain` to `sealed`, in records of its own.
@@ -81,6 +90,14 @@ impl Keys {
             self.sealing.seal(DATA, content, sealed)?;
         }
         Ok(())
+    }
+
+    /// Appends a record of at least `len` bytes that carries nothing. It must follow one that does.
+    pub(super) fn pad(&mut self, len: usize, sealed: &mut Vec<u8>) -> Result<(), Error> {
+        // An empty content is followed by its kind, and then by zeros.
+        let mut padding = vec![0; len.saturating_sub(HEADER_LEN + 1 + TAG_LEN).max(1)];
+        padding[0] = DATA;
+        self.sealing.seal(0, &padding, sealed)
     }
 
     /// Opens the record that is all of `bytes` from `at` on. Its data goes to the start of `bytes`,
@@ -104,7 +121,10 @@ impl Keys {
         let len = padded.iter().rposition(|byte| *byte != 0).unwrap_or(0);
         match (padded.get(len).filter(|_| header[0] == DATA), &padded[..len]) {
             _ if padded.len() > CONTENT_MAX + 1 => Err(Error::PeerSentOversizedRecord),
-            (Some(&DATA), _) => Ok(len),
+            (Some(&DATA), _) => {
+                self.peer_pads |= len == 0;
+                Ok(len)
+            }
             (Some(&HANDSHAKE), message)
                 if message == KEY_UPDATE || message == KEY_UPDATE_OF_BOTH =>
             {

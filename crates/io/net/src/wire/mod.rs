@@ -5,6 +5,8 @@ mod cpu_budget;
 mod frame;
 mod hello;
 
+use std::time::Duration;
+
 pub use frame::{FrameError, Inbox, Outbox};
 pub use hello::{ConnectionId, Hello, HelloError};
 use serde::Serialize;
@@ -20,6 +22,13 @@ pub trait Payload: Serialize + DeserializeOwned {
     fn is_timed(&self) -> bool {
         false
     }
+
+    /// See [`Message::may_wait`].
+    fn may_wait(&self) -> bool {
+        false
+    }
+
+    fn note_wait(&mut self, _waited: Duration) {}
 
     /// Where the sender says that it is. Its certificate must agree.
     fn claimed_site(&self) -> Option<Site> {
@@ -46,6 +55,14 @@ impl Payload for Message {
 
     fn channel(&self) -> Channel {
         Message::channel(self)
+    }
+
+    fn may_wait(&self) -> bool {
+        Message::may_wait(self)
+    }
+
+    fn note_wait(&mut self, waited: Duration) {
+        Message::note_wait(self, waited);
     }
 
     fn claimed_site(&self) -> Option<Site> {

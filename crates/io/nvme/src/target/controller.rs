@@ -42,6 +42,7 @@ pub(super) struct Controller {
     pub(super) events: Events,
     configuration: u32,
     last_heard: Duration,
+    pub(super) pulses: u64,
 }
 
 fn check_view(view: &View) {
@@ -76,6 +77,7 @@ impl Controller {
             events: Events::default(),
             configuration: 0,
             last_heard: now,
+            pulses: 0,
         }
     }
 
@@ -138,7 +140,10 @@ impl Controller {
             (Some(_), _) => Err(Status::INVALID_FIELD),
             _ if !self.is_ready() => Err(Status::OUT_OF_SEQUENCE),
             _ if command.is_fused() => Err(Status::INVALID_FIELD),
-            (_, admin::KEEP_ALIVE) => Ok(Reply::default()),
+            (_, admin::KEEP_ALIVE) => {
+                self.pulses += u64::from(wire.link.unsent() == 0);
+                Ok(Reply::default())
+            }
             (_, admin::IDENTIFY) => self.identify(command),
             (_, admin::GET_LOG) => self.get_log(command),
             (_, admin::GET_FEATURE) => self.get_feature(command),

@@ -196,6 +196,11 @@ impl Subsystem {
         Some(&self.queues[&id]).filter(|it| it.wire.ending.is_none()).map(|it| it.controller)
     }
 
+    /// How many keep-alives the queue's controller has had, each after all earlier answers had been sent.
+    pub fn pulses(&self, id: QueueId) -> u64 {
+        self.controller_of(id).map_or(0, |it| self.controllers[&it].pulses)
+    }
+
     /// Whether the queue goes on, and its host has proved its secret on it, or has none.
     pub fn is_proven(&self, id: QueueId) -> bool {
         self.controller_of(id).is_some() && self.queues[&id].greeting_deadline.is_none()

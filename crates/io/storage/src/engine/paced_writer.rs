@@ -7,6 +7,8 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
+
 use super::backpressure::CheckpointBackpressure;
 use crate::disk::{Disk, DiskError, FileDisk, FileId, ReadDisk};
 
@@ -14,10 +16,10 @@ use crate::disk::{Disk, DiskError, FileDisk, FileId, ReadDisk};
 const BURST_MIN: f64 = (64 << 10) as f64;
 const BURST_MAX: f64 = (4 << 20) as f64;
 
-/// A pause costs as much CPU time as several blocks do. So a burst that delays nobody for this long grows,
-/// up to this length.
+/// A pause costs as much CPU time as ten blocks do. So a burst for which the disk keeps nobody waiting this
+/// long grows, up to this length.
 const BRIEF: Duration = Duration::from_micros(250);
-const BRIEF_BURST_MAX: f64 = (256 << 10) as f64;
+const BRIEF_BURST_MAX: f64 = (1 << 20) as f64;
 
 /// Otherwise a burst is as short as keeps up. It differs from the last by at most this factor, so the
 /// checkpoint does not catch up after a delay just when the journal does.
@@ -54,8 +56,8 @@ impl<'a> Pace<'a> {
         Pace { backpressure, ended: now, room, began: now, recent, burst: BURST_MIN }
     }
 
-    /// Ends a burst, and returns the pause before the next.
-    fn end_burst(&mut self, now: Instant) -> Duration {
+    /// Ends a burst that has `waited` so long for the disk, and returns the pause before the next.
+    fn end_burst(&mut self, now: Instant, waited: Duration) -> Duration {
         let (room, passed) = (self.backpressure.room(), (now - self.ended).as_secs_f64());
         let (taken, kept) =
             (self.room.saturating_sub(room), (-passed / MEMORY.as_secs_f64()).exp());
@@ -69,7 +71,7 @@ impl<'a> Pace<'a> {
                 let speed = (rate * self.recent.0 / self.recent.1)
                     .max(in_time.clamp(IDLE_SPEED_MIN, IDLE_SPEED_MAX));
                 let allowed = self.burst / speed;
-                let while_brief = BRIEF.div_duration_f64(took).min(BRIEF_BURST_MAX / self.burst);
+                let while_brief = BRIEF.div_duration_f64(waited).min(BRIEF_BURST_MAX / self.burst);
                 let change = (took.as_secs_f64() / allowed).max(while_brief);
                 let change = change.clamp(1.0 / CHANGE_MAX, CHANGE_MAX);
                 (change, Duration::from_secs_f64(allowed).saturating_sub(took))
@@ -105,12 +107,19 @@ impl<'a> PacedWriter<'a> {
 
     fn end_burst(&mut self) -> Result<(), DiskError> {
         self.queued = 0;
+        let (began, worked) = (Instant::now(), cpu_time());
         while let Some(file) = self.files.pop_first() {
             self.disk.write_behind(file)?;
         }
-        std::thread::sleep(self.pace.end_burst(Instant::now()));
+        let (now, worked) = (Instant::now(), cpu_time() - worked);
+        std::thread::sleep(self.pace.end_burst(now, (now - began).saturating_sub(worked)));
         Ok(())
     }
+}
+
+/// That of this thread.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 impl ReadDisk for PacedWriter<'_> {
@@ -201,18 +210,18 @@ mod tests {
             now += latency(number);
             backpressure.set_room((ROOM - 150e6 * (now - start).as_secs_f64()) as u64);
             assert!(backpressure.pressure() < Pressure::FULL);
-            now += pace.end_burst(now);
+            now += pace.end_burst(now, latency(number));
         }
         (1.0 - backpressure.room() as f64 / ROOM, longest)
     }
 
     #[test]
     fn a_checkpoint_is_spread_evenly_and_a_delay_brings_no_long_burst() {
-        for micros in [20, 1000] {
+        for (micros, bound) in [(20, 1.1e6), (250, 300e3), (1000, 300e3)] {
             let latency =
                 |number| Duration::from_micros(if number == 200 { 50_000 } else { micros });
             let (used, longest) = save(latency);
-            assert!((0.6..0.75).contains(&used) && longest < 300e3, "{used}, {longest}");
+            assert!((0.6..0.75).contains(&used) && longest < bound, "{used}, {longest}");
         }
     }
 
@@ -223,7 +232,7 @@ mod tests {
         backpressure.start(100_000_000);
         let mut pace = Pace::new(&backpressure, now);
         backpressure.set_room(ROOM as u64 / 2);
-        assert!((0..11).all(|_| pace.end_burst(now).is_zero()));
+        assert!((0..11).all(|_| pace.end_burst(now, Duration::ZERO).is_zero()));
         assert_eq!(pace.burst, BURST_MAX);
     }
 }

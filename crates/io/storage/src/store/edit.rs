@@ -57,6 +57,8 @@ pub(super) struct CheckpointContext<'a, D> {
     leaks: Leaks,
     kept: Kept,
     keys: Option<Arc<StoreKeys>>,
+    /// The group for which `data` has its cipher.
+    ciphered_group: Option<GroupId>,
     /// The index pages that `kept` refers to.
     kept_pages: BTreeSet<Address>,
 }
@@ -93,6 +95,7 @@ impl NewRoot {
             kept_pages: kept.pages(),
             kept,
             keys,
+            ciphered_group: None,
         };
         let (mut layers, mut losses) = (old.layers.clone(), BTreeSet::new());
 
@@ -236,12 +239,16 @@ impl<D: Disk> CheckpointContext<'_, D> {
         let none = mends.then(Patches::default);
         let Some(patches) = frozen.generation.get(&top).or(none.as_ref()) else { return Ok(0) };
         patches.iter().take(1).for_each(Patch::prefetch);
-        let key = self.keys.as_ref().map(|keys| keys.of(group).expect("each layer has a key"));
-        self.data.cipher = key.map(BlockKey::encryptor);
+        if self.ciphered_group.replace(group) != Some(group) {
+            let key = self.keys.as_ref().map(|keys| keys.of(group).expect("each layer has a key"));
+            self.data.cipher = key.map(BlockKey::encryptor);
+        }
+        let partial = patches.partial_blocks();
+        let to_read = if partial.is_empty() { &[] } else { stack };
         let mut lookup =
-            Lookup::new(group, stack, &[&frozen.generation], &frozen.root, Patience::Normal);
+            Lookup::new(group, to_read, &[&frozen.generation], &frozen.root, Patience::Normal);
         let layer = layer_mut(layers, top);
-        let edits = self.write_blocks(patches, &mut lookup, &mut layer.marks.overlays)?;
+        let edits = self.write_blocks(patches, &partial, &mut lookup, &mut layer.marks.overlays)?;
         layer.edit(self, &edits, Cause::Rewritten)?;
         Ok((edits.entries.len() + edits.zeros.run_count()) as u64)
     }
@@ -281,11 +288,11 @@ impl<D: Disk> CheckpointContext<'_, D> {
     fn write_blocks(
         &mut self,
         patches: &Patches,
+        partial: &[u64],
         lookup: &mut Lookup,
         overlays: &mut Overlays,
     ) -> Result<Edits, DiskError> {
-        let mut edits = Edits::default();
-        let partial = patches.partial_blocks();
+        let mut edits = Edits { entries: Vec::with_capacity(patches.len()), ..Edits::default() };
         let mut ahead = partial.chunks(READS_AT_ONCE).peekable();
         // The first block that has not been dealt with.
         let (mut next, mut following) = (0, patches.iter().skip(1));

@@ -60,7 +60,7 @@ mod usage;
 mod worn;
 mod zone;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
@@ -140,6 +140,7 @@ pub(crate) struct FrozenStore {
     pub(crate) drops: u64,
     stacks: Arc<Stacks>,
     generation: Arc<Generation>,
+    data_bytes: OnceCell<u64>,
     keeping: Arc<Requests>,
     worn: BTreeSet<Address>,
     is_short: bool,
@@ -362,6 +363,7 @@ impl Store {
             drops: self.drops,
             stacks,
             generation,
+            data_bytes: OnceCell::new(),
             keeping: self.frozen_keeping.clone(),
             worn: root.index.worn.take(),
             is_short: self.is_short,
@@ -437,7 +439,7 @@ impl FrozenStore {
 
     /// An estimate of the data bytes that saving it will write.
     pub(crate) fn data_bytes(&self) -> u64 {
-        self.generation.values().map(Patches::data_bytes).sum()
+        *self.data_bytes.get_or_init(|| self.generation.values().map(Patches::data_bytes).sum())
     }
 
     /// Writes the generation out, and makes it durable. It may be repeated if the disk is full.

@@ -114,6 +114,10 @@ impl Patches {
             && [bytes.start].into_iter().chain(edges()).chain([bytes.end]).is_sorted()
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub(super) fn pop(&mut self) -> Option<Patch> {
         self.0.pop_last().map(|(_, patch)| patch)
     }

@@ -1,6 +1,6 @@
 //! Estimates how much data volumes hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -107,10 +107,8 @@ impl Usage {
     fn hidden_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
         let overwritten =
             extrapolate(layer, |span, entries| self.entries_of(beneath, span, entries));
-        let trims = Vec::from_iter(layer.marks.zeros.iter());
         let hidden = |run: &Range<u64>| self.entries_of(beneath, run.clone(), run.end - run.start);
-        let trimmed: u64 = sample(&trims).map(hidden).sum();
-        overwritten + trimmed * trims.len() as u64 / sample(&trims).len().max(1) as u64
+        overwritten + sum_over_runs(layer.marks.zeros.iter(), hidden)
     }
 
     /// How many entries the layers have among `blocks`, up to `most`.
@@ -136,6 +134,22 @@ fn extrapolate(layer: &Layer, count: impl Fn(Range<u64>, u64) -> u64) -> u64 {
         (counted, sampled) = (counted + count(zone.span(), entries), sampled + entries);
     }
     estimate_entries(&layer.zones) * counted / sampled.max(1)
+}
+
+/// Estimates the sum of what `count` says of each run. A run stands only for others of about its length, since
+/// a guest's trims differ in length by a factor of millions.
+fn sum_over_runs(
+    runs: impl Iterator<Item = Range<u64>>,
+    count: impl Fn(&Range<u64>) -> u64,
+) -> u64 {
+    let mut classes = BTreeMap::<_, Vec<_>>::new();
+    runs.for_each(|run| {
+        classes.entry((run.end - run.start).leading_zeros()).or_default().push(run)
+    });
+    let sum = |alike: &Vec<_>| {
+        sample(alike).map(&count).sum::<u64>() * alike.len() as u64 / sample(alike).len() as u64
+    };
+    classes.values().map(sum).sum()
 }
 
 fn entries_within(zone: &Zone, blocks: &Range<u64>) -> u64 {
@@ -164,4 +178,12 @@ fn estimate_entries(zones: &[Zone]) -> u64 {
 
 fn sample<T>(all: &[T]) -> impl ExactSizeIterator<Item = &T> {
     all.iter().step_by(all.len().div_ceil(SAMPLE).max(1))
+}
+
+#[test]
+fn one_long_trim_does_not_stand_for_many_short_ones() {
+    let short = || (0..100).map(|it| 2000 + 2 * it..2001 + 2 * it);
+    let len = |run: &Range<u64>| run.end - run.start;
+    assert_eq!(sum_over_runs(std::iter::once(0..1024).chain(short()), len), 1124);
+    assert_eq!(sum_over_runs(short().chain(std::iter::once(4096..5120)), len), 1124);
 }

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use twinsite_protocol::log::{Entry, Write};
+use twinsite_protocol::log::{Entry, Tail, Write};
 use twinsite_protocol::node::{DurableState, Record, Step};
 use twinsite_protocol::types::extent::{BLOCK, Content, Piece};
 use twinsite_protocol::types::ids::{
     GatewayId, GroupId, Incarnation, Lsn, NodeId, ShardIndex, Site, VolumeId,
 };
 use twinsite_protocol::types::layout::{Layout, Placement, Resume, WhenStale};
-use twinsite_protocol::types::position::{Fingerprint, Origin, RequestId};
+use twinsite_protocol::types::position::{Fingerprint, Origin, Position, RequestId, View};
 use twinsite_protocol::types::scrub::DEFAULT_PERIOD;
+use twinsite_protocol::types::version::Version;
 use twinsite_storage::{
     Checkpoint, Disk, DiskError, FileFault, FileId, FileKind, Geometry, ReadFault, Recovered,
     SimDisk, recover,
@@ -29,6 +30,8 @@ struct Survivor {
     node: Recovered,
     /// The group that its steps go to.
     group: GroupId,
+    /// Whether its logs are at the newest version. If not, they keep no record of what the absent copies had.
+    is_raised: bool,
     writes: u64,
     /// The last record that the journal has been given, if it is given them.
     journalled: Option<Lsn>,
@@ -49,9 +52,19 @@ fn whole(state: &DurableState) -> Vec<u8> {
 
 impl Survivor {
     fn new() -> Survivor {
+        Survivor::with(true)
+    }
+
+    fn with(is_raised: bool) -> Survivor {
         let mut disk = SimDisk::new();
-        let mut survivor =
-            Survivor { node: open(&mut disk), disk, group: GROUP, writes: 0, journalled: None };
+        let mut survivor = Survivor {
+            node: open(&mut disk),
+            disk,
+            group: GROUP,
+            is_raised,
+            writes: 0,
+            journalled: None,
+        };
         survivor.join(GROUP);
         survivor
     }
@@ -81,8 +94,18 @@ impl Survivor {
         };
         self.group = group;
         self.apply(Record::Layout(NodeId(0), Box::new(layout)));
+        if self.is_raised {
+            self.commit(Entry::Version(Version::NEWEST));
+        }
         self.commit(Entry::Resize { volume: VOLUME, size: VOLUME_BLOCKS * BLOCK });
         self.apply(Record::Step(group, Step::Omit([2, 3].map(NodeId).into())));
+        // The others have left, so the survivor writes in a new view.
+        let index = self.node.durable_state.log_end(group).unwrap();
+        let tail = Tail { base: Position { view: View::default(), index }, entries: [].into() };
+        self.apply(Record::Step(
+            group,
+            Step::Enter(View { number: 1, ..View::default() }, tail.into()),
+        ));
     }
 
     fn apply(&mut self, record: Record) {
@@ -183,18 +206,30 @@ fn a_checkpoint_saves_little_of_large_dirty_maps_and_absent_copies_share_them() 
 
 #[test]
 fn each_written_sector_of_a_partly_written_block_takes_two_bytes_for_all_absent_copies() {
+    expect_for_each_sector(false, 2.5);
+}
+
+/// A resync empties the dirty maps, and that record must outlast them. So it has maps of its own.
+#[test]
+fn with_the_record_of_what_absent_copies_had_such_a_sector_takes_the_documented_six_bytes() {
+    expect_for_each_sector(true, 6.0);
+}
+
+/// A partly written block counts as one more sector.
+fn expect_for_each_sector(is_raised: bool, bytes_max: f64) {
     const WRITES: u64 = 500_000;
     const BLOCKS: u64 = 1 << 23;
     // A write of 4 KiB that begins at a block's last sector has 8 sectors of 2 blocks.
     for (len, entries) in [(512, 1 + 1), (BLOCK, 8 + 2)] {
-        let (mut survivor, mut random) = (Survivor::new(), rng(0));
+        let (mut survivor, mut random) = (Survivor::with(is_raised), rng(0));
         let content = one_block().slice(0..len);
         for _ in 0..WRITES {
             survivor.write_at(VOLUME, random(BLOCKS) * BLOCK + 7 * 512, content.clone());
         }
         // Everything is saved twice.
         let written = survivor.checkpoint() / 2;
-        assert!(written < 2 * entries * WRITES * 5 / 4, "{written} bytes for writes of {len}");
+        let each = written as f64 / (entries * WRITES) as f64;
+        assert!(each < bytes_max, "{each} bytes for writes of {len}");
         survivor.restart();
     }
 }

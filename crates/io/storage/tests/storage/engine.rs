@@ -87,6 +87,11 @@ impl Node {
     fn begin_checkpoint(&mut self) {
         self.append();
         self.await_synced();
+        self.checkpoint_at_last();
+    }
+
+    /// The last record must be durable.
+    fn checkpoint_at_last(&self) {
         self.engine.perform([StoreOp::Checkpoint {
             lsn: self.last,
             state: Unencoded::new(|| DurableState::default().encode()),
@@ -262,15 +267,28 @@ fn in_memory_an_errand_makes_a_record_durable_and_a_read_is_answered_when_the_ca
     let mut node = Node::open(dir.path());
     node.change(&Op::Write { volume: 0, sectors: 0..8, value: Sector::Data(1) });
     node.checkpoint();
-    // The journal's thread may have the first few, until it has caught up.
+    // The journal's thread has the records until it has caught up and the disk has proved quick. It also
+    // has all that overflow the ring, so the checkpoints must go on meanwhile.
     errands::accept();
-    let is_ours = (0..10_000).any(|_| {
+    let (began, mut is_due) = (std::time::Instant::now(), true);
+    loop {
         node.append();
         errands::take().inspect(|errand| errand.run());
-        node.await_synced();
-        DELIVERED_HERE.take()
-    });
-    assert!(is_ours);
+        let mut inputs = Vec::from_iter(node.inputs.try_iter().map(Result::unwrap));
+        let last = node.last;
+        let is_synced = |it: &NodeInput| matches!(it, NodeInput::Synced(lsn) if *lsn == last);
+        if DELIVERED_HERE.take() && inputs.iter().any(is_synced) {
+            break;
+        }
+        assert!(began.elapsed() < TIMEOUT, "no errand has written a record");
+        while !inputs.iter().any(is_synced) {
+            inputs.push(node.next().unwrap());
+        }
+        is_due |= inputs.iter().any(|it| matches!(it, NodeInput::CheckpointDue));
+        if std::mem::take(&mut is_due) {
+            node.checkpoint_at_last();
+        }
+    }
     let extents = vec![Extent { offset: 0, len: SECTOR }];
     let query = Query::Read { volume: image_id(0), extents, budget: u64::MAX };
     node.engine.perform([StoreOp::Query(QueryId(1), query, Asker::Host)]);

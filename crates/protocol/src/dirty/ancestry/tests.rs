@@ -11,6 +11,7 @@ use crate::log::{Entry, Tail};
 use crate::types::extent::{BLOCK, Content, Piece, SECTOR};
 use crate::types::resync::StagingId;
 use crate::types::snapshot::{SnapshotId, SnapshotMark, SnapshotOrder};
+use crate::types::version::Version;
 
 const SECTORS: u64 = 32;
 const ALL: Extent = Extent { offset: 0, len: SECTORS * SECTOR };
@@ -27,10 +28,10 @@ struct Survivor {
 }
 
 impl Survivor {
-    fn new() -> Survivor {
+    fn new(version: Version) -> Survivor {
         let (log, history, images) = Default::default();
         let mut new = Survivor { log, dirty_log: None, history, images };
-        new.commit(Entry::Version(Version::TAGGED), None);
+        new.commit(Entry::Version(version), None);
         [1, 2].into_iter().for_each(|it| {
             new.commit(Entry::Resize { volume: VolumeId(it), size: ALL.len }, None);
         });
@@ -99,7 +100,8 @@ impl Survivor {
 fn it_names_exactly_the_sectors_that_the_absent_copy_has_however_the_resync_has_fared() {
     let mut named = 0;
     for seed in 0..1000 {
-        let (rng, mut survivor) = (&mut SmallRng::seed_from_u64(seed), Survivor::new());
+        let (rng, mut survivor) =
+            (&mut SmallRng::seed_from_u64(seed), Survivor::new(Version::TAGGED));
         (0..rng.random_range(0..20)).for_each(|_| survivor.do_anything(rng));
         let left = survivor.log.committed().index;
         survivor.dirty_log = Some(DirtyLog::since(Timeline::default(), &survivor.log));
@@ -134,4 +136,49 @@ fn it_names_exactly_the_sectors_that_the_absent_copy_has_however_the_resync_has_
         }
     }
     assert!(named > 10_000, "{named}");
+}
+
+#[test]
+fn one_that_is_recalled_names_no_other_sectors_and_misses_only_those_of_restored_volumes() {
+    let mut exact = 0;
+    for seed in 0..1000 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut survivor = Survivor::new(Version::SAFEGUARDS);
+        (0..rng.random_range(0..20)).for_each(|_| survivor.do_anything(rng));
+        let left = survivor.log.committed().index;
+        survivor.dirty_log = Some(DirtyLog::since(Timeline::default(), &survivor.log));
+        (0..rng.random_range(0..6)).for_each(|_| survivor.do_anything(rng));
+        let theirs = Index(rng.random_range(left.0..=survivor.log.committed().index.0));
+        let tail = Tail { base: survivor.log.committed(), ..Tail::default() };
+        survivor.log.enter(View { number: 1, ..View::default() }, &tail);
+        (0..rng.random_range(0..12)).for_each(|_| survivor.do_anything(rng));
+
+        let mut stored = survivor.dirty_log.take().unwrap().in_format_of(&survivor.log);
+        let is_exact = stored.uncompared.is_none();
+        stored.recall_ancestry(&survivor.log);
+        survivor.dirty_log = Some(stored);
+        survivor.commit(Entry::Version(Version::TAGGED), None);
+        (0..rng.random_range(0..12)).for_each(|_| survivor.do_anything(rng));
+        let Survivor { log, dirty_log, history, images } = survivor;
+        let mut dirty_log = dirty_log.unwrap();
+        dirty_log.apply(&DirtyLogStep::Compare(StagingId(1)), &log);
+        dirty_log.validate().unwrap();
+        let at = LogPoint { timeline: Timeline::default(), index: theirs };
+        for (image, sectors) in &images {
+            let found = dirty_log.unchanged(*image, &[ALL], at, &log);
+            let (origin, extents) = found.unwrap_or((*image, Vec::new()));
+            for (sector, value) in sectors.iter().enumerate() {
+                let extent = Extent { offset: sector as u64 * SECTOR, len: SECTOR };
+                let is_named = extents.iter().any(|it| it.overlaps(extent));
+                // A joiner supplies nothing of an image that it lacks.
+                let supplied = history[&theirs].get(&origin).filter(|_| is_named);
+                assert!(supplied.is_none_or(|it| it[sector] == *value), "seed {seed}");
+                if is_exact && theirs == left && *value <= left.0 {
+                    assert!(supplied.is_some(), "seed {seed}");
+                    exact += 1;
+                }
+            }
+        }
+    }
+    assert!(exact > 5000, "{exact}");
 }

@@ -34,6 +34,10 @@ impl Aging {
         self.oldest_at(now).is_some_and(|oldest| oldest + AGE_MARGIN < since)
     }
 
+    pub(super) fn longest_wait(&self, now: Instant) -> Duration {
+        self.oldest_at(now).map_or(Duration::ZERO, |oldest| now.since(oldest))
+    }
+
     fn oldest_at(&self, now: Instant) -> Option<Instant> {
         self.oldest.filter(|(_, seen)| now < *seen + REMEMBER_FOR).map(|(oldest, _)| oldest)
     }

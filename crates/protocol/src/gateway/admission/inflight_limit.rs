@@ -72,6 +72,11 @@ impl InflightLimit {
         }
     }
 
+    /// The same for a flow that gets several `shares`. The limit of bulk writes is no share of anything.
+    pub(super) fn has_room_in_haste(&self, now: Instant, shares: u64) -> bool {
+        matches!(&self.rule, Rule::ShortQueue(it) if it.has_room_in_haste(now, self.held, shares))
+    }
+
     /// Bulk writes never count, since they delay nobody.
     pub(super) fn is_unhindered(&self) -> bool {
         matches!(&self.rule, Rule::ShortQueue(it) if it.is_unhindered())

@@ -41,8 +41,8 @@ use self::queue_limit::Surroundings;
 use self::queue_timeout::QueueTimeout;
 pub(super) use self::rate_limits::GroupBuckets;
 use self::rate_limits::RateLimits;
-use super::VolumeAddress;
 use super::interface::{ConnectionId, Demand};
+use super::{VolumeAddress, haste};
 use crate::types::class::Class;
 use crate::types::extent::BLOCK;
 use crate::types::ids::{GroupId, Lane, ShardIndex, VolumeId};
@@ -138,8 +138,12 @@ impl FlowState {
 
     fn has_room(&self, now: Instant, request: Request) -> bool {
         let overtakes = || self.aging.has_much_older(now, request.since);
-        self.inflight_limit.has_room(now)
-            && !(self.inflight_limit.is_filled_by(request.bytes) && overtakes())
+        self.has_any_room(now) && !(self.inflight_limit.is_filled_by(request.bytes) && overtakes())
+    }
+
+    fn has_any_room(&self, now: Instant) -> bool {
+        let shares = || haste::shares(self.aging.longest_wait(now));
+        self.inflight_limit.has_room(now) || self.inflight_limit.has_room_in_haste(now, shares())
     }
 }
 
@@ -396,8 +400,7 @@ impl Admission {
     /// The place of the request whose turn it is, if its flow has room for it.
     fn next_in(&self, now: Instant, queue: usize) -> Option<usize> {
         let (flow, queue) = self.queues.get_index(queue)?;
-        let flow = Some(&self.flows[*flow])
-            .filter(|it| self.resuming || it.inflight_limit.has_room(now))?;
+        let flow = Some(&self.flows[*flow]).filter(|it| self.resuming || it.has_any_room(now))?;
         queue.iter().position(|it| self.resuming || flow.has_room(now, it.request))
     }
 
@@ -425,6 +428,7 @@ impl Admission {
         if !self.memory_budget.try_take(request.address.group, request.bytes, at_head) {
             return None;
         }
+        self.rate_limits.note_admitted(now, request.address.volume, request.since);
         let flow = self.flow_of(request);
         let admitted = flow.inflight_limit.take(now, request.bytes);
         flow.aging.see(now, request.since);

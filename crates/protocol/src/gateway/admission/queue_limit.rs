@@ -29,6 +29,9 @@ const ALLOWANCE_ALONE: u64 = 512 << 10;
 const LIMIT_IN_UNHINDERED: u64 = 2;
 const MINORITY_LIMIT_MAX: u64 = 2 << 20;
 
+/// If more flows wait, they are not just the lane's busiest, and the bound is halved.
+const MINORITY_FLOWS_MAX: u64 = 8;
+
 /// The least limit of a flow that does not reach it.
 const LIMIT_AT_REST: u64 = 256 << 10;
 
@@ -109,6 +112,12 @@ impl QueueLimit {
         }
     }
 
+    pub(super) fn has_room_in_haste(&self, now: Instant, in_flight: u64, shares: u64) -> bool {
+        in_flight < shares * self.limit
+            && in_flight < self.path.carries_in(micros(STAY_MAX) as f64)
+            && !self.path.is_draining(now)
+    }
+
     pub(super) fn is_unhindered(&self) -> bool {
         !self.path.is_full
     }
@@ -174,8 +183,9 @@ impl QueueLimit {
         let is_full = most_in_flight >= self.limit;
         self.path.note_round(latency, rate, is_full, queued > ALLOWANCE as f64);
         let allowance = if is_alone { ALLOWANCE_ALONE } else { ALLOWANCE };
+        let together_max = MINORITY_LIMIT_MAX >> u8::from(waiting_flows > MINORITY_FLOWS_MAX);
         let wanted = (self.path.capacity(peer_wait) + allowance)
-            .max((LIMIT_IN_UNHINDERED * unhindered).min(MINORITY_LIMIT_MAX) / waiting_flows.max(1))
+            .max((LIMIT_IN_UNHINDERED * unhindered).min(together_max) / waiting_flows.max(1))
             .min(self.path.carries_in((micros(STAY_MAX) + peer_wait) as f64) + ALLOWANCE);
         let least = match is_full {
             false => LIMIT_AT_REST,

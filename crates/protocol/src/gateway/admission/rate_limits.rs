@@ -59,6 +59,8 @@ pub(super) struct RateLimits<T> {
     writes: Option<WriteLimit>,
     /// They outlast the limit, as the host's queue does.
     holds: Map<VolumeId, Holds>,
+    /// Those of them that the limit on writes has held back.
+    slowed: Map<VolumeId, ()>,
     waiting: BTreeMap<(Instant, ConnectionId), (VolumeId, T)>,
 }
 
@@ -70,8 +72,8 @@ impl<T> Default for RateLimits<T> {
 
 impl<T> RateLimits<T> {
     pub(super) fn new(groups: GroupBuckets) -> RateLimits<T> {
-        let (volumes, holds, waiting) = Default::default();
-        RateLimits { groups, volumes, writes: None, holds, waiting }
+        let (volumes, holds, slowed, waiting) = Default::default();
+        RateLimits { groups, volumes, writes: None, holds, slowed, waiting }
     }
 
     /// Replaces all limits. The requests that wait for one that has changed are looked at again at once.
@@ -147,7 +149,19 @@ impl<T> RateLimits<T> {
 
     pub(super) fn hold(&mut self, now: Instant, until: Instant, (volume, who): Payer, item: T) {
         self.holds.entry(volume).or_default().add(now, until);
+        self.slowed.extend(self.writes.as_ref().map(|_| (volume, ())));
         self.waiting.insert((until, who), (volume, item));
+    }
+
+    /// What hosts have queued under the limit on writes may take the link minutes, and delays other volumes too.
+    /// So a volume that is admitted late under that limit counts as held back, until it has caught up.
+    pub(super) fn note_admitted(&mut self, now: Instant, volume: VolumeId, since: Instant) {
+        if (self.writes.is_some() || self.slowed.contains_key(&volume))
+            && holds::is_late(now, since)
+        {
+            self.slowed.insert(volume, ());
+            self.holds.entry(volume).or_default().prolong(now);
+        }
     }
 
     pub(super) fn leave(&mut self, connection: ConnectionId) {
@@ -180,5 +194,6 @@ impl<T> RateLimits<T> {
             }
         }
         self.holds.retain(|_, it| now < it.end() + HOLD_MEMORY);
+        self.slowed.retain(|volume, ()| self.holds.contains_key(volume));
     }
 }

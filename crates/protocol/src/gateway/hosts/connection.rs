@@ -73,8 +73,8 @@ pub(super) struct Connection {
     unseated: Vec<Tag>,
     next: Option<Next>,
     /// The admitted requests whose payloads the driver has asked for. Their permits bound their number. Each has the
-    /// token of that moment.
-    fetching: Vec<(Tag, Next, FencingToken)>,
+    /// token of that moment, and how many of a registered host's writes had been answered.
+    fetching: Vec<(Tag, Next, (FencingToken, u64))>,
     /// When the request that was announced last had arrived, and when one was last admitted.
     last_arrived: Instant,
     last_admitted: Instant,
@@ -150,12 +150,38 @@ impl Connection {
         Reach { site: self.host.as_ref().map_or(reach.site, |it| it.attached.site), ..reach }
     }
 
+    /// A host may leave a path idle for months, and then need it to outlast the loss of its own site. One that is
+    /// writing is left alone, since a write that lands ends the lapse.
+    pub(super) fn report_lapse(&mut self, shared: &mut Shared) {
+        if self.host.is_some() && self.reach(shared).served_since.is_none() {
+            shared.may_have_lapsed_paths = true;
+            shared.effects.extend((self.writes == 0).then_some((self.link.id, HostEffect::Lapsed)));
+        }
+    }
+
     pub(super) fn is_host_path(&self, GrantId { era, number }: GrantId) -> bool {
         self.host.is_some() && (self.token().era, self.token().path()) == (era, number)
     }
 
     pub(super) fn begin_roll_call(&mut self, shared: &mut Shared) {
         self.host.iter_mut().for_each(|it| it.begin_roll_call(shared, self.link));
+    }
+
+    pub(super) fn inquire(&mut self, shared: &mut Shared, since: Index) {
+        let own = (self.link, self.token());
+        self.host.iter_mut().for_each(|it| it.inquire(shared, own, since));
+    }
+
+    pub(super) fn end_write(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        tag: Tag,
+        failure: Option<Failure>,
+    ) {
+        if let Some(host) = &mut self.host {
+            host.end_write(now, shared, (self.link, self.stamps.token()), (tag, failure));
+        }
     }
 
     /// Learns what it can from the failure of a registered host's request.
@@ -201,6 +227,9 @@ impl Connection {
             shared.windows.end(path, self.link.id, None);
         }
         self.backlog.end(shared, (self.link, self.stamps.token()), BacklogStep::Clear);
+        if let Some(host) = self.host.take() {
+            host.close(shared, (self.link, self.stamps.token()));
+        }
         for tag in shared.running.orphan(&mut shared.admission, self.link.id) {
             shared.abandon(now, tag);
         }
@@ -258,7 +287,7 @@ impl Connection {
             (Question::Stamp, _) => self.stamps.take_answer(now, shared, link, answer),
             (Question::Mark, _) => {
                 let host = self.host.as_mut().expect("only a registered host has marks");
-                host.take_answer(self.stamps.token(), answer)
+                host.take_answer(shared, (link, self.stamps.token()), answer)
             }
             (Question::Backlog, _) => return self.backlog.take_answer(now, answer.err()),
             _ => unreachable!("the connection has not asked that"),
@@ -333,15 +362,12 @@ impl Connection {
     pub(super) fn fetch(&mut self, shared: &mut Shared, tag: Tag) {
         assert!(self.is_admitted(), "a payload is fetched without having been admitted");
         self.leave_window(shared, Some(tag));
-        let token = self.marked_token();
-        self.fetching.extend(self.next.take().map(|next| (tag, next, token)));
+        let token = self.token();
+        let marked = self.host.as_ref().map_or((token, 0), |it| (it.marked(token), it.answered()));
+        self.fetching.extend(self.next.take().map(|next| (tag, next, marked)));
     }
 
-    fn marked_token(&self) -> FencingToken {
-        self.host.as_ref().map_or(self.token(), |it| it.marked(self.token()))
-    }
-
-    fn take_fetch(&mut self, tag: Tag) -> Option<(Next, FencingToken)> {
+    fn take_fetch(&mut self, tag: Tag) -> Option<(Next, (FencingToken, u64))> {
         let place = self.fetching.iter().position(|it| it.0 == tag)?;
         let (_, next, token) = self.fetching.swap_remove(place);
         Some((next, token))
@@ -401,6 +427,9 @@ impl Connection {
         if failure.is_some() || matches!(request, HostRequest::Flush) && is_reader() {
             shared.admission.release(now, permit, None);
             self.checks.note_reply(tag);
+            if let Some(host) = self.host.as_mut().filter(|_| demand.writes) {
+                host.end_write(now, shared, (self.link, self.stamps.token()), (tag, failure));
+            }
             let result = failure.map_or(Ok(Outcome::Written), Err);
             let is_unserved = failure == Some(Failure::Unavailable);
             let done = HostEffect::Done { tag, result, is_unserved };
@@ -409,10 +438,11 @@ impl Connection {
         let (mut token, probes) = (self.stamps.token(), self.stamps.probes());
         if let Some(host) = self.host.as_mut().filter(|_| demand.writes) {
             host.last_used = now;
-            token = match mutants::active(Mutant::MarkOnArrival) {
-                true => host.marked(token),
-                false => token_of_fetch.expect("a registered host is asked for each payload"),
-            };
+            let (marked, read) =
+                token_of_fetch.expect("a registered host is asked for each payload");
+            let marked =
+                if mutants::active(Mutant::MarkOnArrival) { host.marked(token) } else { marked };
+            token = host.begin_write(tag, &request, (marked, read));
         }
         let command = match request {
             HostRequest::Read(extent) => Command::Read(extent, token),
@@ -487,8 +517,11 @@ impl Connection {
     /// The router holds a write until it has what it needs.
     pub(super) fn hold(&mut self, now: Instant, shared: &mut Shared, tag: Tag, need: Need) {
         if let (Need::Check, Some(host)) = (need, &self.host) {
+            let has_rivals = self.grantee.as_ref().is_some_and(|it| it.seat == Seat::Shared);
             return match host.is_in_use(now) {
                 true => shared.resume(tag, None),
+                // A bounce is quicker than a keep-alive, but the write may have landed, and be overwritten.
+                false if has_rivals && host.answers_checks => self.checks.add(tag),
                 false => shared.fail(tag, Failure::Bounced),
             };
         }
@@ -522,6 +555,8 @@ impl Connection {
         is_there: bool,
         checks: usize,
     ) {
+        let own = (self.link, self.token());
+        self.host.iter_mut().for_each(|it| it.end_inquiry(shared, own, check, is_there));
         if self.host.as_mut().is_some_and(|it| it.ends_roll_call(check)) && is_there {
             let (token, reach) = (self.token(), self.reach(shared));
             let answer = FenceChange::Present { token, guest: None, reach }.into();
@@ -643,7 +678,7 @@ impl Connection {
             return true;
         }
         if let Some(host) = &mut self.host {
-            if !host.prepare_mark(shared, self.link) {
+            if !host.prepare_mark(shared, (self.link, self.stamps.token())) {
                 return false;
             }
             self.stamps.adopt_newest(shared, self.link);

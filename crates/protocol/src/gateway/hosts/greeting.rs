@@ -243,8 +243,8 @@ impl Greeting {
         let voucher = if let Fallback::Used(it) = fallback { it } else { None };
         let is_told_grant = !matches!(identity, Identity::Anonymous | Identity::Host { .. });
         let accepted = Accepted { size, grant: is_told_grant.then_some(grant) };
-        let (token, grantee) = if let Identity::Host { attached, host_id } = identity {
-            connection.host = Some(Box::new(HostPath::new(attached, host_id, now)));
+        let (token, grantee) = if let Identity::Host { attached, host_id, keep_alive } = identity {
+            connection.host = Some(Box::new(HostPath::new(attached, host_id, keep_alive, now)));
             let authority = Authority::Host { path: now, mark: now };
             let token = FencingToken { authority, ..applicant.token(grant.id, now, stamp) };
             (token, Some(Grantee::returned(applicant, None, false)))

@@ -40,6 +40,7 @@ use super::admission::{Admission, Permit};
 use super::interface::{ConnectionId, Demand, HostEffect, HostEvent};
 use super::router::{Cover, RouterInput};
 use super::{Tag, VolumeAddress};
+use crate::mutants::{self, Mutant};
 use crate::types::fence::{Authority, FenceChange, FencingToken, Grant, GrantId, WriterStamp};
 use crate::types::ids::{GroupId, ShardIndex, Site};
 use crate::types::outcome::{Description, Failure, Outcome};
@@ -263,7 +264,11 @@ impl Hosts {
                         it.take_answer(now, shared, question, result)
                     });
                 }
-                None => self.end_report(now, tag, result.err()),
+                None => {
+                    let failure = result.err();
+                    self.shared.end_last_word(now, tag, failure);
+                    self.end_report(now, tag, failure)
+                }
             }
             if let Some(grant) = turn_of {
                 self.shared.paths.end_turn(grant);
@@ -273,14 +278,18 @@ impl Hosts {
         }
         let peer_wait = result.is_ok().then_some(peer_wait);
         let finished = self.shared.running.finish(now, &mut self.shared.admission, tag, peer_wait);
+        if result.is_ok() && !finished.may_succeed {
+            result = Err(Failure::Bounced);
+        }
+        if matches!(result, Err(Failure::InDoubt)) && mutants::active(Mutant::AcknowledgeDoubt) {
+            result = Ok(Outcome::Written);
+        }
+        let failure = result.as_ref().err().map(|it| finished.refusal.unwrap_or(*it));
         let result = result.map_err(|failure| {
             if let Some(connection) = self.connections.get_mut(&finished.connection) {
                 connection.note_failure(&mut self.shared, failure);
             }
-            finished.refusal.unwrap_or(match failure {
-                Failure::Late(_) | Failure::OldStamp(_) | Failure::NotSeated => Failure::Bounced,
-                other => other,
-            })
+            finished.refusal.unwrap_or(if failure.is_bounce() { Failure::Bounced } else { failure })
         });
         let is_unserved = matches!(result, Err(Failure::Unavailable)) && finished.was_awaited;
         let (id, mut is_round_due) = (finished.connection, false);
@@ -289,6 +298,7 @@ impl Hosts {
                 it.note_landed(now, shared);
             }
             if finished.writes {
+                it.end_write(now, shared, tag, failure);
                 let was_judged = matches!(result, Ok(_) | Err(Failure::InDoubt));
                 it.replies.note_reply(now, finished.date, result.is_ok(), was_judged);
                 is_round_due = was_judged
@@ -342,6 +352,10 @@ impl Hosts {
     pub(super) fn tick(&mut self, now: Instant) {
         self.shared.running.set_aside_writes_of_silent_hosts(now, &mut self.shared.admission);
         self.shared.admission.tick(now);
+        self.shared.repeat_last_words();
+        if std::mem::take(&mut self.shared.may_have_lapsed_paths) {
+            self.connections.values_mut().for_each(|it| it.report_lapse(&mut self.shared));
+        }
         while let Some(id) = self.shared.pop_due(now) {
             self.wake_greeting(now, id);
             self.update(now, id, |_, _| {});
@@ -364,6 +378,7 @@ impl Hosts {
 
     pub(super) fn note_lapse(&mut self, shard: (GroupId, ShardIndex)) {
         *self.shared.lapses.entry(shard).or_default() += 1;
+        self.shared.may_have_lapsed_paths = true;
     }
 
     /// A shard may have shown a newer version than the manager has told the driver of.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::Hosts;
 use super::calls::Call;
 use super::shared::{Link, Shared};
+use crate::gateway::interface::ConnectionId;
 use crate::types::deadlines::ADMISSION_DEADLINE;
 use crate::types::fence::{FenceChange, FencingToken, Grant, GuestId, PATIENCE, Reach};
 use crate::types::position::Index;
@@ -87,12 +88,22 @@ pub(super) struct StandIn {
 }
 
 impl Hosts {
+    fn host_path(&self, path: Grant) -> Option<ConnectionId> {
+        let open = self.shared.volumes.get(&path.volume).into_iter().flat_map(|it| &it.connections);
+        open.copied().find(|it| self.connections[it].is_host_path(path.id))
+    }
+
+    /// Tells the log that a registered host still has this path after the entry `since`, if it shows that.
+    pub(in crate::gateway) fn inquire(&mut self, path: Grant, since: Index) {
+        if let Some(id) = self.host_path(path) {
+            self.connections[&id].inquire(&mut self.shared, since);
+        }
+    }
+
     /// Tells the log that the client with this grant is still here, if it is.
     pub(in crate::gateway) fn answer_roll_call(&mut self, grant: Grant) {
-        let shared = &mut self.shared;
-        let open = shared.volumes.get(&grant.volume).into_iter().flat_map(|it| &it.connections);
-        if let Some(id) = open.copied().find(|it| self.connections[it].is_host_path(grant.id)) {
-            return self.connections[&id].begin_roll_call(shared);
+        if let Some(id) = self.host_path(grant) {
+            return self.connections[&id].begin_roll_call(&mut self.shared);
         }
         let shared = &self.shared;
         let open = shared.volumes.get(&grant.volume).into_iter().flat_map(|it| &it.connections);

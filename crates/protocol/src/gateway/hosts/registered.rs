@@ -1,25 +1,34 @@
-//! What a registered host's path has beside its token: the marks for its writes (`log/fence/marks.rs`).
+//! What a registered host's path has beside its token: the marks for its writes (`log/fence/marks.rs`), and
+//! what the log must know of their answers.
 //!
-//! Its host sends a write again if it is told to. So the gateway never has to ask whether it still waits.
+//! Its host sends a write again if it is told to. So only on a shared volume does the gateway ask whether it still waits.
 
 use std::time::Duration;
 
-use super::calls::Question;
+use super::calls::{Call, Question};
+use super::repeats::Answers;
 use super::shared::{Link, Shared};
-use crate::gateway::interface::{CheckId, HostEffect, Proof};
+use crate::gateway::Tag;
+use crate::gateway::interface::{CheckId, HostEffect, HostRequest, Proof};
 use crate::gateway::router::Command;
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{Authority, FencingToken, HostAttachment};
+use crate::types::fence::{AnswersStep, Authority, FenceChange, FencingToken, HostAttachment};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
+use crate::types::validate::PART_MAX;
 
-/// A write that has been held up is bounced, unless its host has used the path within this time.
+/// A write that has been held up is sent at once if its host has used the path within this time.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// A host sends keep-alives twice in its time. With a longer one, a write that waited for the next would time out.
+const KEEP_ALIVE_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct HostPath {
     pub(super) attached: HostAttachment,
     pub(super) host_id: [u8; 16],
+    /// Whether a keep-alive comes soon enough for a write to wait for it.
+    pub(super) answers_checks: bool,
     /// The newest committed index that an answer on this path has named. So it is of the path's own era.
     heard: Index,
     /// Whether the next write must first ask for a newer one, and whether that is being done.
@@ -28,12 +37,37 @@ pub(super) struct HostPath {
     pub(super) last_used: Instant,
     /// The check that is to answer a roll call.
     roll_call: Option<CheckId>,
+    answers: Answers,
+    /// The check that is to answer an inquiry, with the entry of that.
+    inquiry: Option<(CheckId, Index)>,
+}
+
+/// Nothing waits for the log's answer, since each of these steps is taken again if it is still needed.
+fn tell(shared: &mut Shared, (link, token): (Link, FencingToken), step: AnswersStep) {
+    let change = FenceChange::Answers { token, step };
+    shared.call(Call::default(), link.address, change.into(), Duration::ZERO);
 }
 
 impl HostPath {
-    pub(super) fn new(attached: HostAttachment, host_id: [u8; 16], opened: Index) -> HostPath {
-        let (is_stale, is_asking, last_used, roll_call) = Default::default();
-        HostPath { attached, host_id, heard: opened, is_stale, is_asking, last_used, roll_call }
+    pub(super) fn new(
+        attached: HostAttachment,
+        host_id: [u8; 16],
+        keep_alive: Duration,
+        opened: Index,
+    ) -> HostPath {
+        let (is_stale, is_asking, last_used, roll_call, answers, inquiry) = Default::default();
+        HostPath {
+            attached,
+            host_id,
+            answers_checks: !keep_alive.is_zero() && keep_alive <= KEEP_ALIVE_MAX,
+            heard: opened,
+            is_stale,
+            is_asking,
+            last_used,
+            roll_call,
+            answers,
+            inquiry,
+        }
     }
 
     pub(super) fn hear(&mut self, committed: Index) {
@@ -45,22 +79,36 @@ impl HostPath {
         self.is_stale = true;
     }
 
-    /// Whether a write may be given its mark. If not, this sees to it that there is a newer one.
-    pub(super) fn prepare_mark(&mut self, shared: &mut Shared, link: Link) -> bool {
+    /// Whether a write may be given its mark. If not, this sees to it that there is a newer one, and that
+    /// the log hears which earlier writes this may repeat.
+    pub(super) fn prepare_mark(&mut self, shared: &mut Shared, own: (Link, FencingToken)) -> bool {
+        self.report_failures(shared, own);
         if !self.is_asking && std::mem::take(&mut self.is_stale) {
             self.is_asking = true;
-            shared.ask(link, Question::Mark, Command::Describe);
+            shared.ask(own.0, Question::Mark, Command::Describe);
         }
         !self.is_asking
     }
 
+    fn report_failures(&mut self, shared: &mut Shared, (link, token): (Link, FencingToken)) {
+        if !self.is_asking
+            && let Some(step) = self.answers.begin_report()
+        {
+            self.is_asking = true;
+            shared.ask(link, Question::Mark, FenceChange::Answers { token, step }.into());
+        }
+    }
+
     pub(super) fn take_answer(
         &mut self,
-        token: FencingToken,
+        shared: &mut Shared,
+        (link, token): (Link, FencingToken),
         answer: Result<Outcome, Failure>,
     ) -> Result<(), Failure> {
         (self.is_asking, self.is_stale) = (false, self.is_stale || answer.is_err());
+        self.answers.end_report(answer.is_ok());
         let description = super::description(answer?);
+        self.report_failures(shared, (link, token));
         if description.era == token.era {
             self.hear(description.now);
         }
@@ -70,6 +118,79 @@ impl HostPath {
     pub(super) fn marked(&self, token: FencingToken) -> FencingToken {
         let mark = Index(self.heard.0 + 8 * u64::from(mutants::active(Mutant::MarkUncommitted)));
         FencingToken { authority: Authority::Host { path: token.path(), mark }, ..token }
+    }
+
+    /// A payload that is asked for now shows that the host has read the answers to the writes below this serial.
+    pub(super) fn answered(&self) -> u64 {
+        self.answers.answered()
+    }
+
+    /// The token for a request that was `marked` when the host had `read` so many answers.
+    pub(super) fn begin_write(
+        &mut self,
+        tag: Tag,
+        request: &HostRequest,
+        (marked, read): (FencingToken, u64),
+    ) -> FencingToken {
+        let is_one_part = match request {
+            HostRequest::Write(piece) => {
+                piece.content.len() <= PART_MAX && !mutants::active(Mutant::CutHostWrite)
+            }
+            HostRequest::Trim(_) => false,
+            _ => return marked,
+        };
+        let (path, mark) = marked.authority.path_and_mark().expect("it has been marked");
+        let serial = self.answers.begin(tag, is_one_part);
+        let unread = u32::try_from(serial - read).unwrap_or(u32::MAX);
+        let unread = if mutants::active(Mutant::ForgetUnread) { 0 } else { unread };
+        FencingToken { authority: Authority::HostWrite { path, mark, serial, unread }, ..marked }
+    }
+
+    pub(super) fn end_write(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        own: (Link, FencingToken),
+        (tag, failure): (Tag, Option<Failure>),
+    ) {
+        // What has landed of a trim makes its retry by another path late, whose other ranges would then do the same here.
+        self.is_stale |= self.answers.end(tag, failure);
+        let step = match failure {
+            None => self.answers.note_landed(now, self.heard),
+            Some(Failure::Unsettled(asked)) => self.answers.note_unsettled(now, asked),
+            Some(_) => None,
+        };
+        step.into_iter().for_each(|step| tell(shared, own, step));
+        self.report_failures(shared, own);
+    }
+
+    /// Its writes that are still running are answered with failures, whether or not they land.
+    pub(super) fn close(self, shared: &mut Shared, (link, token): (Link, FencingToken)) {
+        let (running, reports) = self.answers.close();
+        running.into_iter().for_each(|tag| shared.running.withhold_success(tag));
+        for step in reports {
+            shared.say_last_word(link.address, FenceChange::Answers { token, step });
+        }
+    }
+
+    /// A host sends no write again by another path while it still has this one, unless it has been told to.
+    pub(super) fn inquire(&mut self, shared: &mut Shared, own: (Link, FencingToken), since: Index) {
+        if mutants::active(Mutant::AssumePathHeld) {
+            tell(shared, own, AnswersStep::Held { since, answered: self.answered() });
+        }
+        self.inquiry.get_or_insert_with(|| (shared.ask_for_check(own.0, Proof::Echo), since));
+    }
+
+    pub(super) fn end_inquiry(
+        &mut self,
+        shared: &mut Shared,
+        own: (Link, FencingToken),
+        check: CheckId,
+        is_there: bool,
+    ) {
+        if let Some((_, since)) = self.inquiry.take_if(|it| it.0 == check).filter(|_| is_there) {
+            tell(shared, own, AnswersStep::Held { since, answered: self.answered() });
+        }
     }
 
     pub(super) fn is_in_use(&self, now: Instant) -> bool {

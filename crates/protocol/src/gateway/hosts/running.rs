@@ -33,6 +33,7 @@ struct Request {
     /// Whether its host has yet to pass a check.
     awaits_host: bool,
     refusal: Option<Failure>,
+    may_succeed: bool,
 }
 
 pub(super) struct Finished {
@@ -42,6 +43,7 @@ pub(super) struct Finished {
     pub(super) was_awaited: bool,
     /// Why it was abandoned, if the log has refused its connection a seat or a stamp.
     pub(super) refusal: Option<Failure>,
+    pub(super) may_succeed: bool,
 }
 
 /// Admission bounds the number of requests.
@@ -69,6 +71,7 @@ impl Running {
             was_left_early: false,
             awaits_host: false,
             refusal: None,
+            may_succeed: true,
         };
         assert!(tag < FIRST_TAG, "a host's request has a tag of the gateway's own");
         assert!(self.requests.insert(tag, request), "a tag is in use twice");
@@ -90,6 +93,7 @@ impl Running {
             date: request.date,
             was_awaited: !request.was_left_early,
             refusal: request.refusal,
+            may_succeed: request.may_succeed,
         }
     }
 
@@ -139,6 +143,11 @@ impl Running {
 
     pub(super) fn note_refusal(&mut self, tag: Tag, failure: Failure) {
         self.requests[&tag].refusal = Some(failure);
+    }
+
+    /// The log has been told that its host will send it again.
+    pub(super) fn withhold_success(&mut self, tag: Tag) {
+        self.requests[&tag].may_succeed = false;
     }
 
     pub(super) fn note_left(&mut self, now: Instant, tag: Tag) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::calls::{Call, Calls, Question};
 use super::paths::Paths;
-use super::repeats::{Losses, Windows};
+use super::repeats::{LastWords, Losses, Windows};
 use super::running::Running;
 use crate::gateway::admission::Admission;
 use crate::gateway::interface::{CheckId, ConnectionId, HostEffect, Proof};
@@ -52,10 +52,13 @@ pub(super) struct Shared {
     pub(super) paths: Paths,
     pub(super) windows: Windows,
     pub(super) losses: Losses,
+    pub(super) last_words: LastWords,
     /// The newest entry that each shard has named in a handshake.
     pub(super) last_heard: Map<(GroupId, ShardIndex), GrantId>,
     /// How often the path to each shard has broken or opened.
     pub(super) lapses: Map<(GroupId, ShardIndex), u64>,
+    /// Whether the next tick must look for registered hosts' paths that have lapsed.
+    pub(super) may_have_lapsed_paths: bool,
     /// The grants for which a roll call is being answered.
     pub(super) roll_calls: BTreeSet<Grant>,
     pub(super) in_force: Version,
@@ -74,6 +77,7 @@ impl Shared {
             rng: Rng::new(seed),
             site,
             lapses: Map::default(),
+            may_have_lapsed_paths: false,
             roll_calls: BTreeSet::new(),
             volumes: Map::default(),
             admission,
@@ -82,6 +86,7 @@ impl Shared {
             paths: Paths::default(),
             windows: Windows::default(),
             losses: Losses::default(),
+            last_words: LastWords::default(),
             last_heard: Map::default(),
             in_force: Version::OLDEST,
             is_stopping: false,

@@ -8,15 +8,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::ShardId;
-use super::shards::Shards;
-use crate::connections::Connections;
+use super::shard::{Context, Shard};
+use super::shards::{Shards, Slot};
 use crate::types::config::{LogPoint, Timeline};
 use crate::types::ids::{GroupId, NodeId, Peer, ShardIndex};
 use crate::types::layout::Placement;
 use crate::types::position::RequestId;
 use crate::types::stages::NodeTimes;
 use crate::types::time::Instant;
-use crate::util::tables::{Map, Set};
+use crate::util::prefetch::prefetch;
+use crate::util::tables::Map;
 use crate::wire::message::GroupMessage;
 
 /// The most saves that are under way at a time. The driver joins them, so one that waits here loses a turn of the disk.
@@ -33,7 +34,7 @@ pub type PointChanges = Vec<((GroupId, ShardIndex), Option<(LogPoint, NodeId)>)>
 
 /// A node's word that a part has committed. The part stays pending until the commit is released.
 pub(super) struct Commit {
-    pub(super) shard: ShardId,
+    pub(super) shard: Slot,
     pub(super) request: RequestId,
     pub(super) timeline: Timeline,
     pub(super) arrived: Instant,
@@ -49,7 +50,7 @@ pub(super) struct SavedPoints {
     /// What the driver has been told to save.
     pub(super) all: Map<ShardId, (LogPoint, NodeId)>,
     /// The shards whose points may differ from those.
-    changed: Set<ShardId>,
+    changed: Vec<Slot>,
     /// The groups that have been seen to lose their last volume. Their points go with the next save.
     /// Nothing is known of a group that no host has used in this run, so its points stay.
     emptied: BTreeSet<GroupId>,
@@ -72,7 +73,7 @@ impl SavedPoints {
     pub(super) fn set_placements(
         &mut self,
         now: Instant,
-        connections: &mut Connections,
+        context: &mut Context,
         group: GroupId,
         placements: &[Placement],
     ) {
@@ -83,37 +84,44 @@ impl SavedPoints {
         let has_point = |it: &Placement| self.inherited.contains(&(group, it.shard));
         let copies = Vec::from_iter(placements.iter().copied().filter(has_point));
         for copy in &copies {
-            connections.dial_calmly(now, Peer::Node(copy.node));
-            self.tell(connections, group, *copy);
+            context.connections.dial_calmly(now, Peer::Node(copy.node));
+            self.tell(context, group, *copy);
         }
         for copy in self.copies.insert(group, copies).unwrap_or_default() {
-            connections.release_calmly(now, Peer::Node(copy.node));
+            context.connections.release_calmly(now, Peer::Node(copy.node));
         }
     }
 
     /// Called when `node` has connected.
-    pub(super) fn greet(&self, connections: &mut Connections, node: NodeId) {
+    pub(super) fn greet(&self, context: &mut Context, node: NodeId) {
         for (group, copies) in &self.copies {
             for copy in copies.iter().filter(|it| it.node == node) {
-                self.tell(connections, *group, *copy);
+                self.tell(context, *group, *copy);
             }
         }
     }
 
-    fn tell(&self, connections: &mut Connections, group: GroupId, copy: Placement) {
+    fn tell(&self, context: &mut Context, group: GroupId, copy: Placement) {
         if let Some(&(point, _)) = self.all.get(&(group, copy.shard)) {
             let message = GroupMessage::Acknowledged(copy.shard, point);
-            connections.send(Peer::Node(copy.node), group, message);
+            context.passes.show_all(&mut context.connections, copy.node, (group, copy.shard));
+            context.connections.send(Peer::Node(copy.node), group, message);
         }
     }
 
-    pub(super) fn hold(&mut self, commit: Commit) {
-        self.note_change(commit.shard);
+    pub(super) fn hold(&mut self, shard: &mut Shard, commit: Commit) {
+        self.note_change(shard);
         self.unsaved.push(commit);
     }
 
-    pub(super) fn note_change(&mut self, shard: ShardId) {
-        self.changed.insert(shard);
+    pub(super) fn note_change(&mut self, shard: &mut Shard) {
+        if !std::mem::replace(&mut shard.marks.has_new_point, true) {
+            self.changed.push(shard.marks.slot);
+            if let Some((id, point)) = self.all.get_index(shard.marks.point) {
+                prefetch(id);
+                prefetch(point);
+            }
+        }
     }
 
     /// Returns what the driver is to save, unless too many saves are under way or nothing waits for one.
@@ -122,10 +130,18 @@ impl SavedPoints {
             return None;
         }
         let mut changes = PointChanges::with_capacity(self.changed.len());
-        for id in self.changed.drain(..) {
-            if let Some(point) = shards.get_mut(id).and_then(|shard| shard.acknowledged())
-                && self.all.insert(id, point) != Some(point)
-            {
+        for slot in self.changed.drain(..) {
+            let shard = &mut shards[slot];
+            shard.marks.has_new_point = false;
+            let (id, Some(point)) = (shard.id(), shard.acknowledged()) else { continue };
+            let before;
+            (shard.marks.point, before) = match self.all.get_index_mut(shard.marks.point) {
+                Some((of, it)) if *of == id => {
+                    (shard.marks.point, Some(std::mem::replace(it, point)))
+                }
+                _ => self.all.insert_full(id, point),
+            };
+            if before != Some(point) {
                 changes.push((id, Some(point)));
             }
         }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
 
-use super::{Command, Cover, RouterOutput, ShardId, Tag};
+use super::{Command, Cover, RouterOutput, Slot, Tag};
+use crate::mutants::{self, Mutant};
 use crate::types::class::BULK_PART;
 use crate::types::config::Timeline;
 use crate::types::extent::{Content, Extent, Piece};
-use crate::types::fence::WriterStamp;
+use crate::types::fence::{Authority, WriterStamp};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::RequestId;
 use crate::types::stages::WriteTimes;
@@ -33,7 +34,7 @@ struct Job {
     parts_left: usize,
     result: Option<Result<Outcome, Failure>>,
     abandoned: bool,
-    shard: ShardId,
+    shard: Slot,
     /// The stamp that the driver has confirmed the write for, if it has had to.
     stamp: Option<WriterStamp>,
     /// When the request arrived, or the driver last checked its host.
@@ -87,7 +88,7 @@ impl Jobs {
     pub(super) fn start(
         &mut self,
         tag: Tag,
-        shard: ShardId,
+        shard: Slot,
         command: Command,
         arrived: Instant,
     ) -> impl Iterator<Item = Part> + use<> {
@@ -192,7 +193,7 @@ impl Jobs {
         self.update(tag, |job| job.stamp = Some(stamp));
     }
 
-    pub(super) fn take_unconfirmed(&mut self, tag: Tag) -> Option<(ShardId, Vec<RequestId>)> {
+    pub(super) fn take_unconfirmed(&mut self, tag: Tag) -> Option<(Slot, Vec<RequestId>)> {
         self.get_mut(tag).map(|job| (job.shard, std::mem::take(&mut job.unconfirmed)))
     }
 
@@ -254,13 +255,22 @@ impl Jobs {
     }
 }
 
+/// A registered host's write is bounced with no fault. It stays whole, so that nothing of it has then landed and
+/// its repeat is in no doubt.
+fn longest_part(authority: Authority) -> u64 {
+    match authority {
+        Authority::HostWrite { .. } if !mutants::active(Mutant::CutHostWrite) => PART_MAX,
+        _ => BULK_PART,
+    }
+}
+
 fn split(command: Command) -> SmallVec<[Command; 1]> {
     match command {
         Command::Read(extent, token) if extent.len > PART_MAX => {
             cut(extent, PART_MAX).map(|part| Command::Read(part, token)).collect()
         }
         Command::Write(Piece { offset, content: Content::Data(data) }, token)
-            if data.len() as u64 > BULK_PART =>
+            if data.len() as u64 > longest_part(token.authority) =>
         {
             let write = |part: Extent| {
                 let bytes = (part.offset - offset) as usize..(part.end() - offset) as usize;

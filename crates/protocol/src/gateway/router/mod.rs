@@ -18,6 +18,8 @@
 mod acknowledged;
 mod cuts;
 mod job;
+mod passes;
+mod runs;
 mod shard;
 mod shards;
 #[cfg(test)]
@@ -35,7 +37,8 @@ use self::cuts::UnreportedCuts;
 use self::job::Jobs;
 pub use self::shard::Cover;
 use self::shard::{Context, SendOutcome, Shard, WindowWait};
-use self::shards::Shards;
+pub(super) use self::shards::Slot;
+use self::shards::{Ready, Shards};
 pub(super) use self::timelines::Timelines;
 use self::timeout_scan::TimeoutScan;
 use super::{Saved, Tag, VolumeAddress};
@@ -50,6 +53,7 @@ use crate::types::ids::{GatewayId, GroupId, Incarnation, NodeId, Peer, ShardInde
 use crate::types::layout::Placement;
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
+use crate::types::scope::Pass;
 use crate::types::snapshot::Bitmaps;
 use crate::types::stages::WriteTimes;
 use crate::types::time::{Instant, LEASE, REQUEST_LIFE, with_drift};
@@ -133,6 +137,8 @@ pub enum RouterInput {
     /// The nodes that hold a group's replicas, including replicas that are being moved away. The
     /// driver sends this before the group's first request, and again whenever it changes.
     Placements(GroupId, Vec<Placement>),
+    /// All the gateway's passes. The driver sends each before its volume's first request.
+    Passes(Vec<(GroupId, Pass)>),
     /// The nodes to stay connected to although no request needs them, so that a path that is broken
     /// shows before a host depends on it. It replaces the previous set.
     KeepConnected(BTreeSet<NodeId>),
@@ -187,17 +193,15 @@ pub enum RouterOutput {
     Committed(Tag, Index),
     /// A member asks whether the client with this grant is still there.
     RollCall(Grant),
-    /// The last path to a replica of the shard that serves or soon will has broken, or the first has opened.
+    /// A member asks whether a registered host still has this path after this entry.
+    Inquiry(Grant, Index),
+    /// The path to the shard has ended, or begun anew. See `shard/unbroken.rs`.
     Lapse(GroupId, ShardIndex),
 }
 
 type ShardId = (GroupId, ShardIndex);
 /// Identifies a queue of unsent requests. Each shard has one for each class.
-type QueueId = (ShardId, Class);
-
-fn queues_of(id: ShardId, shard: &Shard) -> impl Iterator<Item = QueueId> {
-    shard.waiting_classes().map(move |class| (id, class))
-}
+type QueueId = (Slot, Class);
 
 fn placements_in(placements: &[Placement], shard: ShardIndex) -> Vec<Placement> {
     placements.iter().copied().filter(|placement| placement.shard == shard).collect()
@@ -215,9 +219,8 @@ pub struct Router {
     cuts: UnreportedCuts,
     points: SavedPoints,
     /// The shards that have requests outstanding.
-    busy: TimeoutScan<ShardId>,
-    /// The queues that may have something to send.
-    ready: ReadyQueue<QueueId>,
+    busy: TimeoutScan<Slot>,
+    ready: Ready,
     /// The queues that wait for room in a window.
     blocked: BTreeMap<WindowWait, ReadyQueue<QueueId>>,
     /// The queues that wait for a quiet connection to answer.
@@ -235,12 +238,15 @@ impl Router {
             writes_from: now + with_drift(REQUEST_LIFE),
             repeats_live_until: now,
             connections: Connections::new(now),
+            passes: Default::default(),
             windows: BTreeMap::new(),
             removed: BTreeSet::new(),
             timelines: Timelines::default(),
             reads_locally: false,
             in_force: Version::OLDEST,
             news: Vec::new(),
+            runs: Default::default(),
+            spare_tables: Vec::new(),
         };
         Router {
             context,
@@ -253,7 +259,7 @@ impl Router {
             cuts: UnreportedCuts::inheriting(saved.cuts),
             points: SavedPoints::inheriting(saved.points),
             busy: TimeoutScan::default(),
-            ready: ReadyQueue::default(),
+            ready: Ready::default(),
             blocked: BTreeMap::new(),
             roused: ReadyQueue::default(),
         }
@@ -269,7 +275,7 @@ impl Router {
     /// what this run or an earlier one has sent, which after a drain is usually no time.
     pub fn seal(&mut self, now: Instant) -> Duration {
         let inherited = std::mem::replace(&mut self.context.writes_from, Instant(u64::MAX));
-        let pending = self.shards.all().filter_map(|(_, shard)| shard.live_until());
+        let pending = self.shards.all().filter_map(|shard| shard.live_until());
         pending.fold(inherited.max(self.context.repeats_live_until), Instant::max).since(now)
     }
 
@@ -312,15 +318,15 @@ impl Router {
 
     fn handle_change(&mut self, now: Instant, change: Change) {
         if let Change::Up(Peer::Node(node)) = change {
-            self.points.greet(&mut self.context.connections, node);
+            self.points.greet(&mut self.context, node);
         }
-        for (id, shard) in self.shards.all() {
+        for shard in self.shards.all() {
             match change {
                 Change::Up(Peer::Node(node)) => shard.watch(now, &mut self.context, node),
                 Change::Down(Peer::Node(node)) => shard.disconnect(now, &mut self.context, node),
                 Change::Up(_) | Change::Down(_) => return,
             }
-            self.ready.extend(queues_of(id, shard));
+            self.ready.offer(shard);
         }
     }
 
@@ -333,15 +339,13 @@ impl Router {
     ) {
         let timeline = self.timeline(group);
         let mut commit = None;
-        let mut shards = self.shards.of(group);
-        let Some((id, shard)) = shards.find(|(_, shard)| shard.has_replica_on(node)) else {
-            return;
-        };
+        let Some(shard) = self.shards.on(group, node) else { return };
+        let id = shard.id();
         match message {
             GroupMessage::Route(route, absence, held) => {
                 // Our placements may be old, and the node may have another shard by now.
                 let route = if held == Some(id.1) { route } else { Route::Closed };
-                shard.set_route(now, &mut self.context, node, Some(route));
+                shard.set_route(now, &mut self.context, node, Some((route, absence)));
                 shard.leave_closed_routes(now, &mut self.context);
                 if matches!(route, Route::Open(_)) {
                     shard.set_absence(absence);
@@ -359,6 +363,10 @@ impl Router {
                     Some(tag) => self.jobs.check_cover(tag, Cover { node, group, question }),
                     None => self.context.answer(node, group, question, is_yes),
                 };
+            }
+            GroupMessage::Repeat => shard.watch(now, &mut self.context, node),
+            GroupMessage::Inquiry(path, since) => {
+                return self.context.news.push(RouterOutput::Inquiry(path, since));
             }
             GroupMessage::RollCall(grant) => {
                 return self.context.news.push(RouterOutput::RollCall(grant));
@@ -385,9 +393,10 @@ impl Router {
             _ => return,
         }
         if let Some(commit) = commit {
-            self.points.hold(commit);
+            self.points.hold(shard, commit);
         }
-        self.ready.extend(queues_of(id, shard));
+        shard.give_up_table(&mut self.context);
+        self.ready.offer(shard);
     }
 
     /// The newest timeline in which a write of the group has committed.
@@ -396,22 +405,33 @@ impl Router {
     }
 
     fn release_commit(&mut self, now: Instant, commit: Commit) {
-        let (id, timeline) = (commit.shard, self.timeline(commit.shard.0));
-        let shard = self.shards.get_mut(id).expect("a commit's shard is in use");
+        let timeline = self.timeline(self.shards[commit.shard].id().0);
+        let shard = &mut self.shards[commit.shard];
         shard.release_commit(now, &mut self.jobs, commit, timeline);
-        self.ready.extend(queues_of(id, shard));
+        shard.give_up_table(&mut self.context);
+        self.ready.offer(shard);
     }
 
     fn handle_input(&mut self, now: Instant, input: RouterInput) {
         match input {
             RouterInput::Placements(group, placements) => {
-                for (id, shard) in self.shards.of(group) {
-                    shard.set_placements(now, &mut self.context, placements_in(&placements, id.1));
+                for slot in self.shards.of(group) {
+                    let shard = &mut self.shards[slot];
+                    let own = placements_in(&placements, shard.id().1);
+                    shard.set_placements(now, &mut self.context, own);
                     // A group that was empty has had its points dropped.
-                    self.points.note_change(id);
+                    self.points.note_change(shard);
                 }
-                self.points.set_placements(now, &mut self.context.connections, group, &placements);
+                self.points.set_placements(now, &mut self.context, group, &placements);
                 self.placements.insert(group, placements);
+            }
+            RouterInput::Passes(all) => {
+                for (group, pass) in self.context.passes.replace(all) {
+                    let placements = self.placements.get(&group).into_iter().flatten();
+                    for copy in placements.filter(|it| it.shard == pass.shard) {
+                        passes::show(&mut self.context.connections, copy.node, group, &pass);
+                    }
+                }
             }
             RouterInput::KeepConnected(nodes) => {
                 let connections = &mut self.context.connections;
@@ -441,11 +461,14 @@ impl Router {
                     );
                     shard
                 });
-                for part in self.jobs.start(tag, id, command, now.before(waited)) {
+                shard.take_table(&mut self.context);
+                for part in self.jobs.start(tag, shard.marks.slot, command, now.before(waited)) {
                     shard.enqueue(now, waited, address.volume, part);
                 }
-                self.busy.insert(id);
-                self.ready.extend(queues_of(id, shard));
+                if !std::mem::replace(&mut shard.marks.is_scanned, true) {
+                    self.busy.insert(shard.marks.slot);
+                }
+                self.ready.offer(shard);
             }
             RouterInput::Abandon(tag) => {
                 self.jobs.abandon(tag);
@@ -471,22 +494,24 @@ impl Router {
 
     /// Queues the parts of a write that have waited for the driver to confirm it.
     fn release(&mut self, tag: Tag) {
-        let Some((id, parts)) = self.jobs.take_unconfirmed(tag) else { return };
-        let shard = self.shards.get_mut(id).expect("a request's shard is in use");
+        let Some((slot, parts)) = self.jobs.take_unconfirmed(tag) else { return };
+        let shard = &mut self.shards[slot];
         parts.into_iter().for_each(|part| shard.requeue(part));
-        self.ready.extend(queues_of(id, shard));
+        self.ready.offer(shard);
     }
 
     fn handle_tick(&mut self, now: Instant) {
         for ((node, _), _) in self.context.windows.iter().filter(|(_, it)| it.in_flight() > 0) {
             self.context.connections.rouse(now, Peer::Node(*node));
         }
-        self.busy.visit(|id| {
-            let shard = self.shards.get_mut(id).expect("a busy shard is in use");
+        self.busy.visit(|slot| {
+            let shard = &mut self.shards[slot];
             shard.fail_overdue(now, &mut self.context, &mut self.jobs);
             shard.recall_reads(now, &mut self.context, |_| false);
-            self.ready.extend(queues_of(id, shard));
-            shard.is_busy()
+            self.ready.offer(shard);
+            shard.give_up_table(&mut self.context);
+            shard.marks.is_scanned = shard.is_busy();
+            shard.marks.is_scanned
         });
     }
 
@@ -494,7 +519,9 @@ impl Router {
     /// are served round robin, so that a busy shard cannot keep a node's window to itself.
     fn next_ready(&mut self) -> Option<QueueId> {
         let mut unblocked = self.blocked.iter_mut().filter(|(it, _)| it.has_room(&self.context));
-        let Some((&wait, waiting)) = unblocked.next() else { return self.ready.pop() };
+        let Some((&wait, waiting)) = unblocked.next() else {
+            return self.ready.pop(&mut self.shards);
+        };
         let id = waiting.pop();
         if waiting.is_empty() {
             self.blocked.remove(&wait);
@@ -528,14 +555,16 @@ impl Machine for Router {
 
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<RouterOutput>>) {
         if self.context.connections.take_new_answer() {
-            self.ready.extend(std::iter::from_fn(|| self.roused.pop()));
+            while let Some((slot, class)) = self.roused.pop() {
+                self.ready.push(&mut self.shards[slot], class);
+            }
         }
-        while let Some(queue @ (id, class)) = self.next_ready() {
-            let shard = self.shards.get_mut(id).expect("a ready queue belongs to a known shard");
+        while let Some(queue @ (slot, class)) = self.next_ready() {
+            let shard = &mut self.shards[slot];
             match shard.send_batch(now, class, &mut self.context, &mut self.jobs) {
                 SendOutcome::Done => {}
                 SendOutcome::Roused => self.roused.push(queue),
-                SendOutcome::More => self.ready.push(queue),
+                SendOutcome::More => self.ready.push(shard, class),
                 SendOutcome::WindowFull(wait) => self.blocked.entry(wait).or_default().push(queue),
             }
         }
@@ -546,6 +575,10 @@ impl Machine for Router {
         effects.extend(points.map(RouterOutput::SavePoints).map(Effect::Local));
         effects.extend(self.context.news.drain(..).map(Effect::Local));
         effects.extend(self.jobs.take_answers().map(Effect::Local));
+    }
+
+    fn due_heartbeats(&self, now: Instant, peers: &mut Vec<Peer>) {
+        self.context.connections.due_heartbeats(now, peers);
     }
 
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {

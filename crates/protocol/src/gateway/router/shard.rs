@@ -3,6 +3,7 @@
 
 mod attention;
 mod stalls;
+mod unbroken;
 mod unsent;
 mod vouch;
 
@@ -13,10 +14,13 @@ use twox_hash::XxHash3_64;
 
 use self::attention::reaches;
 use self::stalls::Stalls;
+use self::unbroken::Unbroken;
 use self::unsent::Unsent;
 pub use self::vouch::Cover;
 use super::acknowledged::Commit;
 use super::job::{Jobs, Part};
+use super::runs::Runs;
+use super::shards::Marks;
 use super::timelines::Timelines;
 use super::{Command, RouterOutput, ShardId, Tag};
 use crate::connections::Connections;
@@ -92,6 +96,7 @@ pub(super) struct Context {
     /// A part that was sent twice may still be on its way when it has been answered, until this time.
     pub(super) repeats_live_until: Instant,
     pub(super) connections: Connections,
+    pub(super) passes: super::passes::Passes,
     pub(super) windows: BTreeMap<(NodeId, Class), Window>,
     pub(super) removed: BTreeSet<NodeId>,
     pub(super) timelines: Timelines,
@@ -99,6 +104,8 @@ pub(super) struct Context {
     pub(super) in_force: Version,
     /// What the next poll tells the driver, before any answer.
     pub(super) news: Vec<RouterOutput>,
+    pub(super) runs: Runs,
+    pub(super) spare_tables: Vec<Table>,
 }
 
 impl Context {
@@ -137,8 +144,12 @@ impl WindowWait {
     }
 }
 
+/// A shard's parts. One that has none leaves its table to the next, which finds it in the cache and large enough.
+type Table = Series<RequestId, Pending>;
+const SPARE_TABLES_MAX: usize = 64;
+
 /// A part of a request, from its arrival until it succeeds or fails.
-struct Pending {
+pub(super) struct Pending {
     part: Part,
     /// The checksums of a write's data, as it arrived.
     sums: Sums,
@@ -219,6 +230,7 @@ fn is_slow_to_read(preference: Preference) -> bool {
 
 /// The routes to one shard's replicas, and the requests that are outstanding for the shard.
 pub(super) struct Shard {
+    pub(super) marks: Marks,
     group: GroupId,
     index: ShardIndex,
     /// The furthest write that each node has acknowledged. They are kept apart because one may be forged.
@@ -248,13 +260,13 @@ pub(super) struct Shard {
     rerouted_at: Instant,
     stalls: Stalls,
     attends: bool,
-    has_shared_volume: bool,
+    unbroken: Unbroken,
     /// The last mark that a node has given on its present connection.
     mark: Option<(NodeId, Instant)>,
     last_id: RequestId,
     /// The highest that has failed, or has committed while its host may have been gone.
     last_unvouched: RequestId,
-    pending: Series<RequestId, Pending>,
+    pending: Table,
     unsent: [Unsent; 2],
     /// No part is overdue or has failed until then, so a backlog costs nothing at a tick.
     next_scan: Instant,
@@ -264,6 +276,7 @@ impl Shard {
     /// `cut` is what an earlier run of the gateway has left unreported.
     pub(super) fn new(now: Instant, (group, index): ShardId, cut: Option<CutOffIn>) -> Shard {
         Shard {
+            marks: Marks::default(),
             group,
             index,
             commits: SmallMap::default(),
@@ -277,17 +290,36 @@ impl Shard {
             // A new connection is given as long as an open one takes to be found silent.
             reached_until: now + LEASE,
             absence: cut.or(Some(CutOffIn::Unknown)),
-            was_cut_off: cut.is_some(),
+            was_cut_off: cut.is_some() || mutants::active(Mutant::InventCut),
             rerouted_at: now,
             stalls: Stalls::default(),
             attends: false,
-            has_shared_volume: false,
+            unbroken: Unbroken::default(),
             mark: None,
             last_id: RequestId(0),
             last_unvouched: RequestId(0),
             pending: Series::default(),
             unsent: Default::default(),
             next_scan: now,
+        }
+    }
+
+    pub(super) fn id(&self) -> ShardId {
+        (self.group, self.index)
+    }
+
+    pub(super) fn take_table(&mut self, context: &mut Context) {
+        if !self.pending.has_memory() {
+            self.pending = context.spare_tables.pop().unwrap_or_default();
+        }
+    }
+
+    pub(super) fn give_up_table(&mut self, context: &mut Context) {
+        if self.pending.is_empty() && self.pending.has_memory() {
+            let table = std::mem::take(&mut self.pending);
+            if context.spare_tables.len() < SPARE_TABLES_MAX {
+                context.spare_tables.push(table);
+            }
         }
     }
 
@@ -361,6 +393,7 @@ impl Shard {
     /// The replica may have seen no cut, because it has restarted or the connection was reset.
     pub(super) fn watch(&mut self, now: Instant, context: &mut Context, node: NodeId) {
         if self.has_replica_on(node) {
+            context.passes.show_all(&mut context.connections, node, (self.group, self.index));
             if let Some((point, _)) = self.acknowledged() {
                 let message = GroupMessage::Acknowledged(self.index, point);
                 context.connections.send(Peer::Node(node), self.group, message);
@@ -394,10 +427,10 @@ impl Shard {
         now: Instant,
         context: &mut Context,
         node: NodeId,
-        route: Option<Route>,
+        said: Option<(Route, Option<Absence>)>,
     ) {
-        let was_reached = self.is_reached();
-        if was_reached {
+        let route = said.map(|(route, _)| route);
+        if self.is_reached() {
             self.reached_until = now;
         }
         if self.routes.iter().any(|(_, route)| matches!(route, Some(Route::Open(_)))) {
@@ -405,10 +438,7 @@ impl Shard {
         }
         let takes_writes =
             |route| matches!(route, Some(Route::Open(it)) if it != Preference::HoldsWrites);
-        let mut turns = false;
         for (_, known) in self.routes.iter_mut().filter(|(replica, _)| *replica == node) {
-            // A lost connection is left out, since the others have had no time to answer.
-            turns = route.is_some() && reaches(route) != reaches(*known);
             if takes_writes(route) && !takes_writes(*known) {
                 self.rerouted_at = self.rerouted_at.max(self.stalls.last(now));
             }
@@ -416,8 +446,7 @@ impl Shard {
                 self.route_changed_at = now;
             }
         }
-        let may_be_cut = turns && !self.is_surely_reached_beside(now, context, node);
-        if self.is_reached() != was_reached || may_be_cut {
+        if self.unbroken.note(node, said) {
             context.news.push(RouterOutput::Lapse(self.group, self.index));
         }
         if let Some(Route::Open(preference)) = route {
@@ -577,9 +606,8 @@ impl Shard {
             || now.since(self.routed_until.max(connections.awake_since())) > NO_ROUTE_TIMEOUT
     }
 
-    /// The classes that have something to send.
-    pub(super) fn waiting_classes(&self) -> impl Iterator<Item = Class> {
-        Class::BOTH.into_iter().filter(|class| !self.unsent[*class].is_empty())
+    pub(super) fn has_unsent(&self, class: Class) -> bool {
+        !self.unsent[class].is_empty()
     }
 
     /// Sends about [`PART_MAX`] bytes of requests of one class. If the shard is unavailable, it
@@ -607,7 +635,7 @@ impl Shard {
         // once if that goes on, as do requests with no route.
         let is_held = self.routes.contains(&(target, Some(Route::Open(Preference::HoldsWrites))));
         let has_lasted = self.held_since.is_some_and(|since| now.since(since) > NO_ROUTE_TIMEOUT);
-        let mut sent = 0;
+        let (mut sent, mut run) = (0, 0);
         let is_current =
             self.unsent[class].is_empty() || context.connections.rouse(now, Peer::Node(target));
         let may_log = is_current && now >= context.writes_from;
@@ -624,7 +652,7 @@ impl Shard {
             } else if self.needs_host_check(&pending.part, jobs) {
                 jobs.await_host_check(pending.part.tag, id);
                 self.unsent[class].remove(&id);
-            } else if !context.window(target, class).has_room_for(use_reserve) {
+            } else if sent >= run && !context.window(target, class).has_room_for(use_reserve) {
                 let can_wait = now.since(pending.enqueued) < URGENT_AFTER;
                 return SendOutcome::WindowFull(WindowWait {
                     node: target,
@@ -638,6 +666,10 @@ impl Shard {
                 jobs.await_host_check(pending.part.tag, id);
                 self.unsent[class].remove(&id);
             } else {
+                if sent == 0 && class == Class::Small && self.unsent[class].len() > 1 {
+                    let window = &context.windows[&(target, class)];
+                    run = context.runs.begin(window, now.since(pending.arrived));
+                }
                 jobs.note_sent(pending.part.tag);
                 sent += self.send(now, context, jobs, id, target);
             }
@@ -751,10 +783,6 @@ impl Shard {
             Reply::Failed(Failure::NoSpace) if has_better_target(self) => Reply::Retry,
             reply => reply,
         };
-        if matches!(reply, Reply::Failed(Failure::Shared)) {
-            self.has_shared_volume = true;
-            self.review_attention(now, context);
-        }
         let pending = self.pending.get_mut(&id)?;
         if matches!(reply, Reply::Done(_))
             && let Some(first) = pending.recalled.take_if(|(at, _)| *at == from)
@@ -780,11 +808,14 @@ impl Shard {
         let (_, sent) = pending.in_flight.take_if(|(to, _)| *to == from)?;
         let took = now.since(sent);
         let peer_wait = times.peer_wait.min(took);
+        let is_near = self.routes[..self.local_replicas].iter().any(|(node, _)| *node == from);
         // These queue at the leader, whose own window suits them to the link and the disks.
-        let is_overtaken_there = pending.class() == Class::Bulk
-            && pending.part.command.is_logged()
-            && self.routes[..self.local_replicas].iter().any(|(node, _)| *node == from);
+        let is_overtaken_there =
+            is_near && pending.class() == Class::Bulk && pending.part.command.is_logged();
         let window = context.window(from, pending.class());
+        if is_near && pending.class() == Class::Small && matches!(reply, Reply::Committed(_)) {
+            window.note_transit(pending.cost(), times.transit(took));
+        }
         match is_overtaken_there {
             true => window.complete_unhurried(pending.cost(), took - peer_wait),
             false => window.complete(pending.cost(), took - peer_wait),
@@ -803,7 +834,7 @@ impl Shard {
                 self.forget_commits_of(&context.removed);
                 self.note_commit(context, point, from);
                 return Some(Commit {
-                    shard: (self.group, self.index),
+                    shard: self.marks.slot,
                     request: id,
                     timeline: point.timeline,
                     arrived: now,
@@ -826,7 +857,10 @@ impl Shard {
             }
             // The same goes for these, since neither a mark nor its stamp is ever renewed.
             Reply::Failed(
-                failure @ (Failure::Late(_) | Failure::OldStamp(_) | Failure::BadReservation),
+                failure @ (Failure::Late(_)
+                | Failure::OldStamp(_)
+                | Failure::BadReservation
+                | Failure::Unsettled(_)),
             ) if pending.part.command.is_marked() => {
                 pending.live_until = now;
                 self.fail(now, jobs, id, failure);

@@ -9,6 +9,7 @@ use crate::types::extent::Content;
 use crate::types::fence::{Applicant, SEATS_MAX};
 use crate::types::ids::VolumeId;
 use crate::types::position::{Origin, RequestId};
+use crate::types::stages::NodeTimes;
 use crate::types::time::TICK;
 use crate::wire::message::{Concern, Message, Preference, Question, Request, Route, Ticket};
 
@@ -41,13 +42,14 @@ struct Fixture {
     to_confirm: Option<WriterStamp>,
     /// How often it has asked to have a write's host checked.
     host_checks: usize,
-    lapses: usize,
     /// How many promotions the timeline of each next commit has had. After these it has had none.
     promotions: Vec<u32>,
     saved: Acknowledged,
     /// The saves that the gateway has asked for, and whether they are kept waiting.
     saving: VecDeque<PointChanges>,
     holds_saves: bool,
+    /// What the nodes' replies say of their time there. Each takes a tick in all.
+    times: NodeTimes,
 }
 
 impl Fixture {
@@ -72,11 +74,11 @@ impl Fixture {
             applied: Vec::new(),
             to_confirm: None,
             host_checks: 0,
-            lapses: 0,
             promotions: Vec::new(),
             saved: Acknowledged::new(),
             saving: VecDeque::new(),
             holds_saves: false,
+            times: NodeTimes::default(),
         };
         fixture.apply(Entry::Resize { volume: VolumeId(0), size: 1 << 20 });
         fixture.read();
@@ -142,7 +144,6 @@ impl Fixture {
                 Effect::Local(RouterOutput::Done(_, answer, _)) => self.answer = Some(answer),
                 Effect::Local(RouterOutput::Confirm(_, stamp)) => self.to_confirm = Some(stamp),
                 Effect::Local(RouterOutput::CheckHost(_)) => self.host_checks += 1,
-                Effect::Local(RouterOutput::Lapse(..)) => self.lapses += 1,
                 Effect::Local(RouterOutput::SavePoints(changes)) => {
                     self.saving.push_back(changes);
                 }
@@ -190,11 +191,7 @@ impl Fixture {
                     content: Content::Zero(512),
                 }])),
             };
-            self.nodes[node].send(
-                GATEWAY,
-                GROUP,
-                GroupMessage::Reply(id, reply, Default::default()),
-            );
+            self.nodes[node].send(GATEWAY, GROUP, GroupMessage::Reply(id, reply, self.times));
         }
     }
 
@@ -721,6 +718,28 @@ fn a_write_that_has_waited_in_its_gateway_is_sent_only_if_its_host_is_still_ther
     }
 }
 
+#[test]
+fn a_window_of_small_writes_grows_large_for_a_slow_disk_and_not_for_a_queue_in_the_sockets() {
+    let (mut fixture, mut tags) = (writable(), (1..).map(Tag));
+    let address = VolumeAddress { group: GROUP, shard: ShardIndex(0), volume: VolumeId(0) };
+    let piece = Piece { offset: 0, content: Content::Data(vec![1; 4096].into()) };
+    let write = Command::Write(piece, FencingToken::default());
+    let mut mib_after_load = |at_disk: Duration| {
+        fixture.times.journal_micros = at_disk.as_micros() as u32;
+        let limit = |it: &Fixture| {
+            it.gateway.context.windows.get(&(NodeId(0), Class::Small)).map_or(0, |it| it.limit())
+        };
+        for _ in 0..16 {
+            for tag in tags.by_ref().take((limit(&fixture) / crate::window::cost(4096)) as usize) {
+                fixture.tell(RouterInput::Request(tag, address, write.clone(), Duration::ZERO));
+            }
+            fixture.run(IN_SYNC, 2 * TICK.as_millis() as u64);
+        }
+        limit(&fixture) >> 20
+    };
+    assert_eq!([Duration::ZERO, TICK, Duration::ZERO].map(&mut mib_after_load), [4, 32, 4]);
+}
+
 /// See `journal/bugs/L7-closed-connection.md`. The same, for the parts that wait for a window.
 #[test]
 #[should_panic(expected = "its host has not been checked")]
@@ -832,23 +851,4 @@ fn bulk_waits_briefly_for_a_near_copy_that_is_changing_its_view() {
     assert!(fixture.unanswered.is_none(), "it has crossed the link");
     fixture.run([soon, open], 150);
     assert!(fixture.unanswered.is_some() || fixture.host_checks > 0, "it still waits");
-}
-
-#[test]
-fn a_brief_split_is_a_lapse_although_the_quiet_connection_across_the_link_outlasts_it() {
-    let open = Some(Route::Open(Preference::Leader));
-    for (far, lapses) in [(open, 0), (None, 1)] {
-        let mut fixture = Fixture::new([open; 2]);
-        fixture
-            .nodes
-            .iter_mut()
-            .for_each(|it| it.set_version(crate::types::version::Version::TAGGED));
-        fixture.run([open; 2], 1000);
-        fixture.lapses = 0;
-        for (near, millis) in [(open, 500), (Some(Route::Soon), 300), (Some(Route::Closed), 50)] {
-            fixture.run([near, far], millis);
-        }
-        assert!(fixture.connected[1]);
-        assert_eq!(fixture.lapses, lapses);
-    }
 }

@@ -59,6 +59,11 @@ impl Table {
         self.host(Some(name)).into_iter().flat_map(Host::calls)
     }
 
+    /// The gateways at which a host has had paths.
+    pub(super) fn gateways_of(&self, name: Option<NameHash>) -> impl Iterator<Item = GatewayId> {
+        self.host(name).into_iter().flat_map(|it| &it.paths).map(|it| it.0)
+    }
+
     /// Those for the hosts whose writes the entry `at` has aborted.
     pub(super) fn calls_for_aborted(&self, at: Index) -> Vec<(GatewayId, GrantId)> {
         self.hosts.iter().filter(|it| it.aborted == at).flat_map(Host::calls).collect()
@@ -73,7 +78,7 @@ fn registered(token: FencingToken) -> Option<NameHash> {
 impl Fences {
     /// The token as the seats know it. A registered host has a seat of its own while the volume is shared.
     pub(super) fn for_seats(&self, token: FencingToken) -> Result<FencingToken, Failure> {
-        let Authority::Host { path, .. } = token.authority else { return Ok(token) };
+        let Some((path, _)) = token.authority.path_and_mark() else { return Ok(token) };
         let host = self.table.as_ref().and_then(|it| it.host(token.host));
         let Host { name, grant, .. } = *host.ok_or(Fenced::Detached)?;
         // It has been attached anew, and goes on by the paths of the gateways that have heard of that.
@@ -159,6 +164,7 @@ impl Fences {
             Vec::from_iter(self.table().hosts.extract_if(.., |it| is_meant(it)))
         {
             self.refused.take_if(|(since, _)| *since == grant.number);
+            self.resends.forget_host(grant.number);
             for seat in self.table().all_mut() {
                 seat.holder.take_if(|it| it.tenant.owner == Owner::Host(name));
             }
@@ -176,7 +182,7 @@ impl Fences {
 
     /// Requires that a registered host's write is neither aborted nor late.
     pub(super) fn check_mark(&mut self, now: Index, write: &Write) -> Result<(), Failure> {
-        let Authority::Host { path, mark } = write.token.authority else { return Ok(()) };
+        let Some((path, mark)) = write.token.authority.path_and_mark() else { return Ok(()) };
         let host = self.table().host_mut(write.token.host).ok_or(Fenced::Detached)?;
         if mark < host.aborted && !mutants::active(Mutant::AbortWithoutFloor) {
             return Err(Fenced::Reserved.into());
@@ -186,7 +192,7 @@ impl Fences {
     }
 
     pub(super) fn note_path(&mut self, now: Index, write: &Write) {
-        if let Authority::Host { path, .. } = write.token.authority
+        if let Some((path, _)) = write.token.authority.path_and_mark()
             && let Some(host) = self.table().host_mut(write.token.host)
         {
             host.writes.note(Use { path, at: now }, write.piece.extent());

@@ -58,6 +58,7 @@ use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most};
 use crate::types::version::Version;
+use crate::util::prefetch::prefetch;
 use crate::util::since_20;
 
 /// Where the log is when it judges a request.
@@ -146,6 +147,27 @@ impl Fences {
         self.table.get_or_insert_with(|| Box::new(seats.into())).splits = splits;
     }
 
+    /// Starts to load what a write to a volume that is not shared needs.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        prefetch(&self.policy.revoked);
+        prefetch(&self.policy.access);
+        prefetch(&self.policy.presence.serial);
+        prefetch(&self.detached);
+        prefetch(&self.ended);
+        prefetch(&self.resends);
+        prefetch(&self.table);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_table(&self) {
+        if let Some(Table { plain, heirloom, reservations, .. }) = self.table.as_deref() {
+            prefetch(plain);
+            prefetch(heirloom);
+            prefetch(reservations);
+        }
+    }
+
     fn seats(&self) -> &dyn SeatRules {
         self.table.as_deref().map_or(&self.seats as _, |it| it as _)
     }
@@ -162,6 +184,23 @@ impl Fences {
     /// Whether a named seat is in use, so that a split may count against somebody.
     pub(crate) fn has_members(&self) -> bool {
         self.table.as_ref().is_some_and(|it| it.named.iter().any(|it| !it.1.is_empty()))
+    }
+
+    pub(crate) fn may_have_members(&self) -> bool {
+        self.is_shared() || self.has_members()
+    }
+
+    /// Whether the token's grant has a place in a seat, or has been refused one, by way of `gateway`.
+    pub(crate) fn has_client(&self, gateway: GatewayId, token: FencingToken) -> bool {
+        let Authority::Granted { grant, .. } = token.authority else { return false };
+        let seats = self.table.iter().flat_map(|it| it.all());
+        let mut occupants =
+            seats.flat_map(|it| it.occupants()).filter(|it| it.number() == grant).peekable();
+        match occupants.peek() {
+            Some(_) => occupants
+                .all(|it| it.tenant.client.as_ref().is_some_and(|it| it.gateway == gateway)),
+            None => self.refused.is_some_and(|(since, it)| (since, it.gateway) == (grant, gateway)),
+        }
     }
 
     pub(crate) fn policy(&self) -> &FencePolicy {
@@ -263,7 +302,7 @@ impl Fences {
         // A log that has not reached a grant or its path has gone back, promoted or not.
         let is_ahead = match authority {
             Authority::Granted { grant, path, .. } => grant.max(path) > now.index,
-            Authority::Host { path, .. } => path > now.index,
+            Authority::Host { path, .. } | Authority::HostWrite { path, .. } => path > now.index,
             _ => false,
         };
         if is_ahead || era != now.era && !mutants::active(Mutant::OutlivePromotion) {
@@ -303,7 +342,9 @@ impl Fences {
             Authority::Granted { seat: SeatId::NONE, grant, path } => {
                 Ok(self.seats().is_held_by(SeatId::NONE, grant, path)? || self.is_shared())
             }
-            Authority::Format12(_) | Authority::Host { .. } => Err(Fenced::Replaced.into()),
+            Authority::Format12(_) | Authority::Host { .. } | Authority::HostWrite { .. } => {
+                Err(Fenced::Replaced.into())
+            }
             Authority::Granted { seat, grant, .. } if !self.has_seat_for(seat, grant) => {
                 Err(Fenced::NoSeats.into())
             }
@@ -393,7 +434,7 @@ impl Fences {
         self.check_reservation(write.token, true)?;
         self.check_mark(now, write)?;
         if !self.is_shared()
-            && matches!(authority, Authority::Granted { .. } | Authority::Host { .. })
+            && (matches!(authority, Authority::Granted { .. }) || write.token.is_of_host())
         {
             Ok(())
         } else if stamp != self.stamp() && !mutants::active(Mutant::IgnoreStamp) {
@@ -442,6 +483,7 @@ impl Fences {
             }
             FenceChange::Backlog { token, step } => self.step_backlog(now, gateway, token, step),
             FenceChange::Replies { token, step } => self.step_replies(now, version, token, step),
+            FenceChange::Answers { token, ref step } => self.step_answers(now, token, step),
             FenceChange::Connect { ref applicant, attached } => {
                 self.connect_host(now, gateway, applicant, attached)
             }

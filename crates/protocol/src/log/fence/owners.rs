@@ -137,7 +137,9 @@ impl Fences {
                 seat.line_up(claimant(Errand::PostCopy));
             }
             // Its process runs already, and its gateway will say when that ends.
-            ClaimKind::Start | ClaimKind::Restore { .. } if guest.is_some() => {
+            ClaimKind::Start | ClaimKind::Unattended | ClaimKind::Restore { .. }
+                if guest.is_some() =>
+            {
                 self.give(now.index, id, name, claimant(Errand::Seated).connected_from(client))?;
                 if id != SeatId::NONE {
                     self.table().fence_plain_seat_of(guest);
@@ -181,7 +183,7 @@ impl Fences {
         let mut members = table.get(id).occupants().filter(|it| it.errand != Errand::Opened);
         let source = members.find(|it| it.is_connected() || !kind.is_handover());
         if id != SeatId::NONE
-            && !matches!(kind, ClaimKind::Seize | ClaimKind::Start)
+            && !matches!(kind, ClaimKind::Seize | ClaimKind::Start | ClaimKind::Unattended)
             && source.is_some_and(|it| table.splits.keep_out(it, table.plain.last_write))
         {
             return Err(Fenced::CutOff.into());
@@ -191,7 +193,9 @@ impl Fences {
             _ if mutants::active(Mutant::IgnoreOwner) => Ok(()),
             ClaimKind::Seize => Ok(()),
             ClaimKind::Start => seat.check_left(patience, |it| !it.belongs_to(guest), guest),
-            ClaimKind::Restore { .. } => seat.check_left(patience, |it| !is_own_opening(it), guest),
+            ClaimKind::Unattended | ClaimKind::Restore { .. } => {
+                seat.check_left(patience, |it| !is_own_opening(it), guest)
+            }
             ClaimKind::Handover | ClaimKind::PostCopy => {
                 let is_anothers = |it: &Occupant| {
                     guest.zip(it.tenant.owner.guest()).is_some_and(|it| it.0 != it.1)

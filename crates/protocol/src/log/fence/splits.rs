@@ -68,6 +68,9 @@ impl Splits {
     /// The earliest entry from which `site` may have been lost since the entry `cleared`.
     fn first_loss(&self, site: Site, cleared: Index) -> Option<Index> {
         let (lost, undated) = (self.lost[site.index()], self.undated[site.index()]);
+        if mutants::active(Mutant::DoubtWinner) && self.lost[site.other().index()] > cleared {
+            return Some(cleared);
+        }
         (lost > cleared).then_some(if undated > cleared { cleared } else { lost })
     }
 

@@ -103,7 +103,11 @@ impl Shard {
     pub(in crate::log) fn commit(&mut self, entry: Entry) -> Result<Option<Applied>, Failure> {
         self.log.append(entry);
         match self.log.apply_next() {
-            Some(Applied::Refused(failure) | Applied::RollCall(_, Some(failure))) => Err(failure),
+            Some(
+                Applied::Refused(failure)
+                | Applied::RollCall(_, Some(failure))
+                | Applied::Inquiry(_, failure),
+            ) => Err(failure),
             applied => Ok(applied),
         }
     }

@@ -4,6 +4,7 @@
 //! needs them all, although its latest layout may come from an old catalog that knows of none.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,25 +13,27 @@ use crate::types::fence::FencePolicy;
 use crate::types::ids::VolumeId;
 use crate::types::layout::Layout;
 
+/// A copy of the replica that a checkpoint causes shares them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct WantedFences(BTreeMap<VolumeId, FencePolicy>);
+pub(crate) struct WantedFences(Arc<BTreeMap<VolumeId, FencePolicy>>);
 
 impl WantedFences {
     pub(crate) fn of(layout: &Layout) -> WantedFences {
-        WantedFences(layout.fences.iter().cloned().collect())
+        WantedFences(Arc::new(layout.fences.iter().cloned().collect()))
     }
 
     pub(crate) fn follow(&mut self, layout: &Layout) {
+        let all = Arc::make_mut(&mut self.0);
         if mutants::active(Mutant::ReviveAttachment) {
-            self.0.clear();
+            all.clear();
         }
         // The manager may withdraw a deletion that no log has.
-        self.0.values_mut().for_each(|policy| policy.presence = Default::default());
+        all.values_mut().for_each(|policy| policy.presence = Default::default());
         for (volume, policy) in &layout.fences {
-            self.0.entry(*volume).or_default().merge(policy);
+            all.entry(*volume).or_default().merge(policy);
         }
         for volume in &layout.deleted_volumes {
-            self.0.remove(volume);
+            all.remove(volume);
         }
     }
 

@@ -12,6 +12,7 @@ mod tests;
 mod types;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -156,8 +157,12 @@ impl Log {
         }
     }
 
-    pub(super) fn apply_write_of_format_12(&mut self, view: View, write: Write) -> Option<Applied> {
-        let Write { origin, volume, token, .. } = write;
+    pub(super) fn apply_write_of_format_12(
+        &mut self,
+        view: View,
+        write: Arc<Write>,
+    ) -> Option<Applied> {
+        let Write { origin, volume, token, .. } = *write;
         self.with_format_12(volume, |log, old| {
             old.iter().try_for_each(|old| old.check(origin, token)).ok()?;
             let history = log.request_histories.of_only(origin);

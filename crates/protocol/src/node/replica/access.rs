@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Replica;
+use crate::log::fence::Fences;
 use crate::membership::Fitness;
 use crate::mutants::{self, Mutant};
 use crate::node::durable_state::DurableReplica;
@@ -48,7 +49,14 @@ impl Replica {
 
     /// Lets the requests go on whose lease check every needed peer has echoed, and sends the check of
     /// the others.
+    #[inline]
     pub(super) fn check_leases(&mut self, cx: &mut Cx) {
+        if self.view.as_ref().is_some_and(|view| view.awaited_checks().is_some()) {
+            self.follow_checks(cx);
+        }
+    }
+
+    fn follow_checks(&mut self, cx: &mut Cx) {
         while let Some((check, newest)) = self.view.as_ref().and_then(OpenView::awaited_checks) {
             let has_passed = |peer| {
                 cx.shared.connections.has_passed_check(peer, check)
@@ -83,8 +91,8 @@ impl Replica {
 
     /// [`is_backed`](Replica::is_backed) under the configuration that is active.
     fn is_backed_now(&self, cx: &Cx, behind: impl Fn(Peer) -> bool) -> bool {
-        let shard = cx.durable.placement.shard;
-        let in_full = || cx.membership().is_some_and(|it| self.is_backed(it, shard, &behind));
+        let shard = || cx.durable.placement.shard;
+        let in_full = || cx.membership().is_some_and(|it| self.is_backed(it, shard(), &behind));
         let Some(peers) = self.steady_peers(cx.now) else { return in_full() };
         let is_backed = peers.iter().all(|it| behind(Peer::Node(*it)));
         debug_assert_eq!(is_backed, in_full(), "a steady copy needs other leases");
@@ -93,6 +101,7 @@ impl Replica {
 
     /// Whether this copy is trusted and in an established view, and `behind` holds for every peer
     /// whose lease it needs.
+    #[inline(never)]
     fn is_backed(&self, config: &Config, shard: ShardIndex, behind: impl Fn(Peer) -> bool) -> bool {
         self.trust == Fitness::Trusted
             && !self.awaits_lanes
@@ -176,6 +185,9 @@ impl Replica {
             });
         let routing = |site: Site| (self.routes[site.index()], absence_of(cx.durable, site));
         cx.shared.announce_routes(cx.group, Some(cx.durable.placement.shard), routing);
+        // Only its gateway can tell whether a member that is idle has been cut off.
+        let minds_cuts = cx.durable.log.fences().values().any(Fences::may_have_members);
+        cx.shared.clients.attend(cx.now, &mut cx.shared.connections, cx.group, minds_cuts);
     }
 
     fn route(&mut self, cx: &mut Cx) -> Route {

@@ -41,7 +41,7 @@ use crate::types::claim::Claim;
 use crate::types::class::Class;
 use crate::types::config::{Config, ConfigId, LogPoint};
 use crate::types::ids::{GatewayId, Lsn, NodeId, Peer, Site, WitnessId};
-use crate::types::position::{Index, View};
+use crate::types::position::{RequestId, View};
 use crate::types::resync::Attempt;
 use crate::types::scrub::{Completeness, Rescrub};
 use crate::types::status::Exposure;
@@ -89,6 +89,8 @@ pub(super) struct Replica {
     steady_until: Instant,
     /// Whether something has happened that is not part of the steady flow of requests.
     needs_reconcile: bool,
+    /// Whether a peer has said how far it has got, since a steady advance last looked.
+    has_new_ack: bool,
     /// Whether the node knows that the status may have changed.
     pub(super) is_listed_as_changed: bool,
     /// The route that is announced to the gateways of each site.
@@ -139,6 +141,8 @@ pub(super) struct Replica {
     /// An absent site whose hosts have been cut off from this copy, and in which absence.
     shut_out: Option<(Site, Absence)>,
     unlogged_cuts: cuts::UnloggedCuts,
+    /// When acknowledgements were due as it became steady. Only debug assertions keep and use that.
+    acks_due_at_settling: Option<Instant>,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
     shutting_down: bool,
     /// Whether it makes its lane attend the witnesses.
@@ -160,6 +164,7 @@ impl Replica {
         Replica {
             steady_until: Instant(0),
             needs_reconcile: true,
+            has_new_ack: false,
             is_listed_as_changed: false,
             report_due: None,
             peers: PeerReplicas::default(),
@@ -189,6 +194,7 @@ impl Replica {
             isolated_since: None,
             shut_out: None,
             unlogged_cuts: Default::default(),
+            acks_due_at_settling: None,
             shutting_down,
             routes: [Route::Soon; 2],
             is_uneasy: false,
@@ -212,17 +218,22 @@ impl Replica {
         self.request_reconcile();
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Cx) {
+    /// Returns whether the copy is steady afterwards.
+    pub(super) fn advance(&mut self, cx: &mut Cx) -> bool {
         if self.is_steady(cx) {
-            self.advance_view(cx, true);
+            self.advance_steadily(cx);
         }
         if !self.is_steady(cx) {
             self.advance_fully(cx);
-        } else if cfg!(debug_assertions) {
+            return self.is_steady(cx);
+        }
+        if cfg!(debug_assertions) {
             self.check_steadiness(cx);
         }
+        true
     }
 
+    #[inline(never)]
     fn advance_fully(&mut self, cx: &mut Cx) {
         self.unsettle();
         self.needs_reconcile |= self.report_due.take_if(|lsn| cx.is_synced(*lsn)).is_some();
@@ -231,7 +242,7 @@ impl Replica {
             if std::mem::take(&mut self.needs_reconcile) {
                 self.reconcile(cx);
             }
-            self.advance_view(cx, false);
+            self.advance_view(cx);
             self.needs_reconcile |= self.sources.advance(cx);
             self.needs_reconcile |= self.laps.advance(cx.durable);
             self.needs_reconcile |= self.lack(cx.durable) != self.reconciled_lack;
@@ -332,32 +343,36 @@ impl Replica {
         );
     }
 
-    fn advance_view(&mut self, cx: &mut Cx, is_steady: bool) {
+    fn advance_view(&mut self, cx: &mut Cx) {
         self.check_leases(cx);
         let may_serve = self.may_serve(cx);
         // A copy that has accepted a proposal commits nothing until a newer configuration is
         // active, or it has set the proposal aside.
-        let bound = !is_steady && self.is_bound(cx);
+        let bound = self.is_bound(cx);
         let Some(view) = self.view.as_mut().filter(|_| !bound) else { return };
         let was_established = view.is_established();
         let quorum = cx.durable.log.quorums().next();
-        let recorded =
-            if is_steady { Index(u64::MAX) } else { self.recorders.commit_limit(cx, may_serve) };
-        let everywhere = view.commit(cx, &self.peers, recorded);
+        let recorded = self.recorders.commit_limit(cx, may_serve);
+        let everywhere = view.commit(cx, &self.peers, recorded, Instant(0));
         self.recorders.note_durable_everywhere(everywhere);
-        if is_steady {
-            view.serve(cx, may_serve);
-        } else {
-            self.needs_reconcile |= view.is_established() != was_established;
-            if view.is_established() && !was_established {
-                self.peers.forget_rival_runs(self.omission.member);
-            }
-            self.needs_reconcile |= cx.durable.log.quorums().next() != quorum;
-            self.serve_and_tend_view(cx, may_serve);
+        self.needs_reconcile |= view.is_established() != was_established;
+        if view.is_established() && !was_established {
+            self.peers.forget_rival_runs(self.omission.member);
         }
-        let is_empty_handed =
-            self.view.as_ref().is_some_and(OpenView::has_no_small_write_in_flight);
-        if may_serve && is_empty_handed && !cx.shared.writes.small.has_room() {
+        self.needs_reconcile |= cx.durable.log.quorums().next() != quorum;
+        self.serve_and_tend_view(cx, may_serve);
+        self.await_others_if_needed(cx, false);
+        if may_serve {
+            self.admit_from_reserve(cx);
+        }
+    }
+
+    /// A shard with no small write in flight does not wait for room in the node's window.
+    #[inline]
+    fn admit_from_reserve(&mut self, cx: &mut Cx) {
+        if !cx.shared.writes.small.has_room()
+            && self.view.as_ref().is_some_and(OpenView::has_no_small_write_in_flight)
+        {
             self.admit_writes(cx, Class::Small);
         }
     }
@@ -370,7 +385,7 @@ impl Replica {
         }
         view.follow_pause(cx);
         view.end_overdue_hold(cx);
-        view.serve(cx, may_serve);
+        view.serve(cx, Some(may_serve));
         view.forget_in_time(cx);
         view.repair_in_background(cx, |cx| {
             self.unrepaired.pop().or_else(|| self.sources.next_unconfirmed(cx))
@@ -501,6 +516,7 @@ impl Replica {
         self.proposer_client.withdraw(cx);
         cx.shared.vigil.note_copy(&mut self.is_uneasy, false);
         cx.shared.announce_routes(cx.group, None, |_| (Route::Closed, None));
+        cx.shared.clients.attend(cx.now, &mut cx.shared.connections, cx.group, false);
     }
 
     /// Returns whether the change concerns this replica.
@@ -533,18 +549,51 @@ impl Replica {
         true
     }
 
+    #[inline(always)]
+    fn handle_request(&mut self, cx: &mut Cx, gateway: GatewayId, id: RequestId, request: Request) {
+        let Some(caller) = cx.shared.clients.caller(gateway, id) else { return };
+        let is_held = matches!(request, Request::Write { .. })
+            && self.steady_peers(cx.now).is_none()
+            && access::holds_writes(cx);
+        let open = matches!(self.routes[caller.site.index()], Route::Open(_)) && !is_held;
+        let is_checked = access::date_of_local_read(cx, &request)
+            .is_some_and(|clock| self.was_leased_at(cx, gateway, clock));
+        match self.view.as_mut().filter(|view| open && view.is_established()) {
+            Some(view) => view.accept(cx, caller, request, is_checked),
+            None => cx.reply(caller, Reply::Retry),
+        }
+    }
+
+    #[inline(always)]
+    fn handle_in_view(&mut self, cx: &mut Cx, from: NodeId, view: View, message: ViewMessage) {
+        let Some(peer) = self.peers.get_mut(from) else { return };
+        match (message, self.view.as_mut().filter(|open| open.id() == view)) {
+            // This may overtake the opening of its view, which comes from a third member.
+            (ViewMessage::Reached(reached), _) => {
+                (peer.reached, self.has_new_ack) = (Some((view, reached)), true)
+            }
+            (_, None) => {}
+            (ViewMessage::Await, Some(open)) => {
+                open.note_awaiting(cx.now, from);
+                self.has_new_ack = true;
+            }
+            (ViewMessage::Allowance(bytes), _) => self.allowances.hear(cx.now, from, bytes),
+            (ViewMessage::Fetched(id, pieces), Some(open)) => {
+                self.repaired_bytes += open.repair(cx, from, id, pieces)
+            }
+            (message, Some(open)) => {
+                if open.handle_message(cx, from, message).is_err() {
+                    self.leave_view(cx);
+                }
+            }
+        }
+    }
+
+    /// Takes any message that [is no traffic](is_traffic).
     pub(super) fn handle_message(&mut self, cx: &mut Cx, from: Peer, message: GroupMessage) {
         match (from, message) {
-            (Peer::Gateway(gateway), GroupMessage::Request(id, request)) => {
-                let Some(caller) = cx.shared.clients.caller(gateway, id) else { return };
-                let is_held = matches!(request, Request::Write { .. }) && access::holds_writes(cx);
-                let open = matches!(self.routes[caller.site.index()], Route::Open(_)) && !is_held;
-                let is_checked = access::date_of_local_read(cx, &request)
-                    .is_some_and(|clock| self.was_leased_at(cx, gateway, clock));
-                match self.view.as_mut().filter(|view| open && view.is_established()) {
-                    Some(view) => view.accept(cx, caller, request, is_checked),
-                    None => cx.reply(caller, Reply::Retry),
-                }
+            (Peer::Node(node), GroupMessage::InView(view, message)) => {
+                self.handle_in_view(cx, node, view, message)
             }
             (Peer::Gateway(gateway), GroupMessage::Answer(question, is_yes)) => {
                 if let Some(view) = &mut self.view {
@@ -600,28 +649,6 @@ impl Replica {
             }
             GroupMessage::AskWatermark(_, request) => self.recording.hear(cx, from, *request),
             GroupMessage::Open(opening) => self.handle_opening(cx, *opening),
-            // This may overtake the opening of its view, which comes from a third member.
-            GroupMessage::InView(view, ViewMessage::Reached(reached)) => {
-                if let Some(peer) = self.peers.get_mut(from) {
-                    peer.reached = Some((view, reached));
-                }
-            }
-            GroupMessage::InView(view, message) => {
-                let Some(open) = self.view.as_mut().filter(|open| open.id() == view) else {
-                    return;
-                };
-                match message {
-                    ViewMessage::Allowance(bytes) => self.allowances.hear(cx.now, from, bytes),
-                    ViewMessage::Fetched(id, pieces) => {
-                        self.repaired_bytes += open.repair(cx, from, id, pieces)
-                    }
-                    message => {
-                        if open.handle_message(cx, from, message).is_err() {
-                            self.leave_view(cx);
-                        }
-                    }
-                }
-            }
             GroupMessage::Resync(attempt, message) => match *message {
                 ResyncMessage::Readmit(seal) if self.joiner.is_current_attempt(from, attempt) => {
                     self.handle_readmission(cx, seal);
@@ -630,6 +657,7 @@ impl Replica {
                 | ResyncMessage::AskRoom
                 | ResyncMessage::Reserve(_)
                 | ResyncMessage::LacksRoom
+                | ResyncMessage::GiveBack
                 | ResyncMessage::LastWrites(_)
                 | ResyncMessage::Deleted(_)
                 | ResyncMessage::Survey { .. }

@@ -11,13 +11,19 @@
 //! only the copies that a witness has saved as its recorders, and has them taken off that list when it
 //! loses them.
 //!
-//! A member tells every recorder each new position at once, however many are unanswered, so a write waits for
+//! A member tells a recorder each new position at once, however many are unanswered, so a write waits for
 //! one trip. Only a request that changes anything else waits for the earlier answers.
+//!
+//! Two members that told two stale copies of every write would do more work than a group that is in sync, just
+//! when its resync needs the time. So while a witness answers, one stale copy is told at once, by a member that has
+//! a request waiting. The others are **spare**, and hear twice a second. See `journal/a-heal-on-a-full-machine.md`.
 //!
 //! A recorder also saves each member's [claim](crate::types::claim), so that two runs of one node cannot
 //! serve through different recorders.
 //!
 //! `journal/bugs/L12-survivor-loses-newest-writes.md` shows why the list is needed.
+
+use std::time::Duration;
 
 use super::Replica;
 use crate::dirty::at_risk::Forecast;
@@ -27,15 +33,20 @@ use crate::mutants::{self, Mutant};
 use crate::node::Step;
 use crate::node::durable_state::DurableReplica;
 use crate::node::shared::{Cx, Shared};
+use crate::node::view::OpenView;
 use crate::types::claim::Claim;
 use crate::types::config::Config;
 use crate::types::ids::{NodeId, Peer, WitnessId};
 use crate::types::position::{Index, Position};
 use crate::types::status::Exposure;
+use crate::types::time::Instant;
 use crate::util::tables::{SmallMap, SmallVec};
 use crate::wire::message::{
     FurtherRaise, GroupMessage, MemberState, Raise, Watermark, WatermarkRequest,
 };
+
+/// The least time between two positions that a spare recorder is told.
+const SPARE_PERIOD: Duration = Duration::from_millis(500);
 
 /// What a member has asked of the recorders and heard from them, under one configuration.
 #[derive(Default)]
@@ -56,6 +67,7 @@ pub(super) struct Recorders {
 struct Recorder {
     /// The last request on the present connection. Any others that are unanswered have its id.
     last_request: Option<WatermarkRequest>,
+    asked_at: Instant,
     /// Whether that request is unanswered.
     is_awaited: bool,
     /// Whether it has answered on the present connection.
@@ -118,6 +130,22 @@ impl Recorders {
             .all(|it| self.all.get(it).is_some_and(is_informed) || !cx.shared.connections.is_up(it))
     }
 
+    /// Those of the recorders within reach on which no request need wait.
+    fn spare(&self, reachable: &[Peer], has_waiters: bool) -> SmallVec<Peer> {
+        let usable = reachable.iter().copied().filter(|it| self.can_use(*it));
+        let has_witness = usable.clone().any(|it| matches!(it, Peer::Witness(_)));
+        let copies = usable.filter(|it| has_witness && matches!(it, Peer::Node(_)));
+        copies.skip(usize::from(has_waiters)).collect()
+    }
+
+    /// Whether a spare recorder that has been told a position must wait for the next.
+    fn was_told_lately(&self, cx: &mut Cx, peer: Peer) -> bool {
+        let Some(recorder) = self.all.get(peer) else { return false };
+        let told = recorder.last_request.as_ref().and_then(|it| it.raise.as_ref());
+        told.is_some_and(|it| Some(it.position) != self.target)
+            && !cx.has_passed(recorder.asked_at + SPARE_PERIOD)
+    }
+
     fn is_allowed(&self, peer: Peer) -> bool {
         let Peer::Node(node) = peer else { return true };
         self.all.values().any(|it| it.allows.contains(&node))
@@ -166,6 +194,7 @@ impl Recorders {
             _ => GroupMessage::AskWatermark(cx.durable.layout.key, Box::new(request.clone())),
         };
         (recorder.last_request, recorder.is_awaited) = (Some(request), true);
+        recorder.asked_at = cx.now;
         cx.shared.connections.send(peer, cx.group, message);
     }
 }
@@ -304,7 +333,12 @@ impl Replica {
             .filter(|witness| cx.shared.connections.is_up(*witness))
             .chain(copies.iter().copied().map(Peer::Node))
             .collect();
+        let has_waiters = |view: &OpenView| view.has_waiters() || view.awaits_own_entry(cx);
+        let spare = self.recorders.spare(&reachable, self.view.as_ref().is_some_and(has_waiters));
         for peer in reachable {
+            if spare.contains(&peer) && self.recorders.was_told_lately(cx, peer) {
+                continue;
+            }
             let target = target.filter(|_| self.recorders.is_allowed(peer));
             let layout_revision = cx.durable.layout.revision;
             let raise = target.map(|position| Raise {

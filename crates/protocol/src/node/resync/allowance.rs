@@ -22,7 +22,8 @@ impl Allowances {
     }
 
     pub(in crate::node) fn block_writes(&self, cx: &mut Cx) -> bool {
-        self.0.values().any(|(bytes, until)| *bytes == 0 && !cx.has_passed(*until))
+        !self.0.is_empty()
+            && self.0.values().any(|(bytes, until)| *bytes == 0 && !cx.has_passed(*until))
     }
 
     pub(in crate::node) fn spend(&mut self, admitted: u64) {

@@ -19,7 +19,7 @@ use crate::node::shared::Cx;
 use crate::types::config::Timeline;
 use crate::types::extent::{BLOCK, Piece};
 use crate::types::ids::{Lsn, NodeId, VolumeId};
-use crate::types::position::{Index, Position};
+use crate::types::position::Index;
 use crate::types::resync::{Attempt, Basis, ChunkId, ResumePoint, RoomVerdict, Unchanged};
 use crate::types::scrub::LostSectors;
 use crate::types::status::Unsaved;
@@ -296,9 +296,7 @@ impl Joiner {
         attempt: Attempt,
         message: ResyncMessage,
     ) {
-        if let ResyncMessage::Begin { config, staging, staged, ref lost, ref snapshots, .. } =
-            message
-        {
+        if let ResyncMessage::Begin { config, ref lost, .. } = message {
             // A joiner that knows the source's configuration also knows whether its last seal was
             // admitted, so only then may it change its layer.
             let known =
@@ -310,9 +308,7 @@ impl Joiner {
                 (self.whole_export, self.current, self.discarding) = (None, None, None);
                 // An image may have come to count as unique since its layer was begun. An export of
                 // the whole of it must find no tail to apply while the attempt runs.
-                let resumes = |cx: &Cx| {
-                    cx.durable.layer_to_resume(from, staging, staged, snapshots).is_some()
-                };
+                let resumes = |cx: &Cx| cx.durable.layer_to_resume(from, &message).is_some();
                 if resumes(cx) && has_tail(cx) && DivergedExport::if_needed(cx).is_some() {
                     apply_tail(cx);
                 }
@@ -345,6 +341,14 @@ impl Joiner {
                 return send(cx, from, attempt, ResyncMessage::Reserved(RoomVerdict::Granted));
             }
             ResyncMessage::LacksRoom => return current.lacks_room = true,
+            ResyncMessage::GiveBack => {
+                if cx.durable.acceptor.seal.is_none() && cx.durable.staging.is_some() {
+                    self.current = None;
+                    cx.record(Step::Staging(StagingStep::Discard));
+                    send(cx, from, attempt, ResyncMessage::Unrelated);
+                }
+                return;
+            }
             ResyncMessage::Deleted(volumes) => {
                 current.deleted = volumes;
                 return current.free_deleted(cx);
@@ -543,9 +547,7 @@ impl CurrentAttempt {
         begin: &ResyncMessage,
     ) -> Option<CurrentAttempt> {
         let ResyncMessage::Begin {
-            config,
             staging: id,
-            staged,
             basis,
             ref volumes,
             ref snapshots,
@@ -556,12 +558,9 @@ impl CurrentAttempt {
             return None;
         };
         let (durable, mut diverged_export) = (&*cx.durable, DivergedExport::if_needed(cx));
-        let resumable = durable.layer_to_resume(source, id, staged, snapshots);
+        let resumable = durable.layer_to_resume(source, begin);
         // The store gets the entries that were in flight and have been committed, so that it can supply them.
-        let known = lineage.iter().filter(|_| config.timeline == durable.timeline);
-        let known = known.flat_map(|it| &it.committed);
-        let is_committed = |at: &Position| known.clone().any(|it| it.view == at.view && it >= at);
-        let agreed = durable.log.unapplied().map(|(at, _)| at).rfind(is_committed);
+        let agreed = durable.last_agreed(begin);
         let start = |index: Index| {
             let committed = agreed.map_or(index, |it| it.index.max(index));
             (Step::Staging(StagingStep::Begin { id, committed }), ChunkId(0))

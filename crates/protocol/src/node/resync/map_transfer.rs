@@ -50,7 +50,8 @@ impl MapTransfer {
     /// Queues parts for each map whose rest is too large to go with a seal.
     pub(super) fn plan(&mut self, durable: &DurableReplica, joiner: NodeId) {
         self.has_begun = true;
-        for (&absent, dirty_log) in durable.dirty_logs.iter().filter(|(it, _)| **it != joiner) {
+        let dirty_logs = durable.dirty_logs_in_format();
+        for (&absent, dirty_log) in dirty_logs.iter().filter(|(it, _)| **it != joiner) {
             let rest = self.rest_of(absent, &dirty_log.dirty);
             if rest.as_ref().unwrap_or(&dirty_log.dirty).encoded_len() <= SEALED_MAP_MAX {
                 continue;

@@ -24,11 +24,12 @@ use crate::node::replica::Purpose;
 use crate::node::shared::Cx;
 use crate::types::config::{LogPoint, Seal};
 use crate::types::extent::{BLOCK, Extent, Piece};
-use crate::types::ids::{NodeId, VolumeId};
-use crate::types::position::Index;
+use crate::types::ids::{NodeId, Peer, VolumeId};
+use crate::types::position::{Index, Position};
 use crate::types::resync::{
     Attempt, ChunkId, Importance, Need, ResumePoint, StagingId, Turn, Unchanged, Way,
 };
+use crate::types::scrub::Rescrub;
 use crate::types::status::ResyncState;
 use crate::types::store::{Answer, LostSum, Query};
 use crate::types::time::Instant;
@@ -45,6 +46,11 @@ const ZERO_RUNS_PER_BLOCK: u64 = 64;
 
 /// The most pieces of one read that go into a chunk. The store may answer with a piece for each trim.
 const CHUNK_PIECES_MAX: usize = ITEMS_MAX / 2;
+
+/// The throttle takes a wait for a core for a queue on the link, and answers with chunks of one block, which cost
+/// the most time for each byte. So while either node is starved, a chunk may have this many blocks.
+/// See `journal/a-heal-on-a-full-machine.md`.
+const STARVED_CHUNK_BLOCKS: u64 = 8;
 
 /// The bytes that one step of a digest comparison takes of the resync window.
 const COMPARISON_COST: u64 = PART_MAX;
@@ -82,6 +88,8 @@ enum Phase {
     Sealing(Seal),
     /// The seal is durable at the joiner.
     Sealed(Seal),
+    /// The joiner has freed its layer.
+    GivenBack,
 }
 
 /// A chunk that is being read from the store, or that the joiner has yet to acknowledge.
@@ -126,6 +134,7 @@ pub(super) struct Source {
     has_unconfirmed: bool,
     ask_space_at: Instant,
     has_lacked_room: bool,
+    has_asked_to_give_back: bool,
     pub(super) fills_link: bool,
     /// Whom it asks for its turn, and what it has been told.
     pub(super) turn: (Giver, Option<Turn>),
@@ -140,6 +149,8 @@ pub(super) struct Source {
     snapshots: Index,
     shared: BTreeSet<VolumeId>,
     new_clones: BTreeSet<VolumeId>,
+    /// The [mark](DirtyLog::lineage_mark) of the lineage that the joiner has been told.
+    lineage_mark: Option<Position>,
     /// How far the joiner's old image has got.
     store_at: Option<LogPoint>,
     /// How many deleted volumes the joiner has been told of.
@@ -176,7 +187,7 @@ fn before_block(pieces: &[(Piece, bool)], block: u64) -> Vec<(Piece, bool)> {
 
 impl Source {
     pub(super) fn start(cx: &mut Cx, joiner: NodeId, view_nonce: ViewNonce) -> Source {
-        let source = Source {
+        let mut source = Source {
             joiner,
             view_nonce,
             attempt: Attempt(cx.shared.rng.next_u32()),
@@ -191,6 +202,7 @@ impl Source {
             has_unconfirmed: false,
             ask_space_at: cx.now,
             has_lacked_room: false,
+            has_asked_to_give_back: false,
             fills_link: false,
             turn: Default::default(),
             last_progress: cx.now,
@@ -199,6 +211,7 @@ impl Source {
             snapshots: cx.durable.log.snapshots().version(),
             shared: BTreeSet::new(),
             new_clones: BTreeSet::new(),
+            lineage_mark: None,
             store_at: None,
             deletions_sent: 0,
             last_turn: None,
@@ -235,10 +248,15 @@ impl Source {
         }
     }
 
-    /// Whether a snapshot has been taken or deleted, so that the attempt must do nothing more.
+    /// Whether the attempt must do nothing more, because a snapshot has been taken or deleted, or because
+    /// the joiner could now be told more of what it has, or has freed its layer.
     pub(super) fn is_outdated(&self, cx: &Cx) -> bool {
-        self.snapshots != cx.durable.log.snapshots().version()
+        let log = &cx.durable.log;
+        let mark = cx.durable.dirty_logs.get(&self.joiner).and_then(|it| it.lineage_mark(log));
+        self.snapshots != log.snapshots().version()
             && !mutants::active(Mutant::ResyncAcrossSnapshot)
+            || self.lineage_mark != mark && !self.is_sealing()
+            || self.phase == Phase::GivenBack
     }
 
     pub(super) fn seal(&self) -> Option<Seal> {
@@ -334,7 +352,7 @@ impl Source {
         cx.query(query, Purpose::Source(self.joiner, self.attempt, why));
     }
 
-    fn send_begin(&self, cx: &mut Cx) {
+    fn send_begin(&mut self, cx: &mut Cx) {
         let &DirtyLog { staging, staged, basis, .. } = self.dirty_log(cx);
         if let (Some(config), Some(staging)) = (cx.membership(), staging) {
             let (config, log) = (config.id, &cx.durable.log);
@@ -343,7 +361,8 @@ impl Source {
             let volumes = log.volumes().keys().chain(ordered).copied().collect();
             let (lost, snapshots) =
                 (cx.durable.lacking.all(log.snapshots()), log.snapshots().clone());
-            let lineage = self.dirty_log(cx).lineage();
+            let lineage = self.dirty_log(cx).lineage(log);
+            self.lineage_mark = self.dirty_log(cx).lineage_mark(log);
             self.send(
                 cx,
                 ResyncMessage::Begin {
@@ -518,6 +537,7 @@ impl Source {
             protects: self.shard_bytes,
             room: room.max(unknown.saturating_mul(1 + u64::from(self.joiner_exports))),
             free,
+            staged: self.staged_bytes(cx),
             write_rate: write_rate.min(Need::BYTES_MAX),
             is_comparing,
             is_idle: is_nearly_done || is_resting || self.joiner_is_held_out || self.is_stuck(cx),
@@ -528,6 +548,15 @@ impl Source {
                 .filter(|it| *it == Turn::Go && is_staging)
                 .or(self.turn.1),
         })
+    }
+
+    /// What the joiner may free. A layer that may have the last copy of a sector is kept.
+    fn staged_bytes(&self, cx: &Cx) -> u64 {
+        let dirty_log = self.dirty_log(cx);
+        match cx.durable.lacking.is_empty() && cx.durable.rescrub == Rescrub::NotNeeded {
+            true => dirty_log.copied_bytes.saturating_add(self.joiner_set_aside),
+            false => 0,
+        }
     }
 
     fn is_stuck(&self, cx: &Cx) -> bool {
@@ -541,7 +570,9 @@ impl Source {
         let (needed, free) = self.room(cx);
         let blocker = match self.turn {
             _ if needed > free => Some(ResyncState::NoRoom { needed, free }),
-            (_, Some(Turn::NoRoom)) if needed > 0 => Some(ResyncState::NoRoom { needed, free }),
+            (_, Some(Turn::NoRoom | Turn::GiveBack)) if needed > 0 => {
+                Some(ResyncState::NoRoom { needed, free })
+            }
             (_, Some(Turn::Go)) | (Giver::Nobody, _) => None,
             (Giver::Unheard, _) if needed <= free / PLENTY_PARTS => None,
             _ => (!self.is_nearly_done(cx)).then_some(ResyncState::Queued),
@@ -556,6 +587,13 @@ impl Source {
         if lacks_room && !self.has_lacked_room && cx.shared.in_force >= Version::TAGGED {
             self.has_lacked_room = true;
             self.send(cx, ResyncMessage::LacksRoom);
+        }
+        if self.turn.1 == Some(Turn::GiveBack)
+            && self.is_idle()
+            && self.staged_bytes(cx) > 0
+            && !std::mem::replace(&mut self.has_asked_to_give_back, true)
+        {
+            self.send(cx, ResyncMessage::GiveBack);
         }
         blocker
     }
@@ -634,6 +672,8 @@ impl Source {
 
     fn read_chunk(&mut self, cx: &mut Cx) {
         let blocks = cx.shared.resync.path(self.joiner).throttle.chunk_blocks(self.urgency);
+        let is_starved = !cx.shared.connections.patience(Peer::Node(self.joiner)).is_zero();
+        let blocks = if is_starved { blocks.max(STARVED_CHUNK_BLOCKS) } else { blocks };
         let budget = Extent::of_blocks(0..blocks).len;
         let dirty_log = self.dirty_log(cx);
         // A read ends after as many checksums as blocks of data, and the rest must be marked again.
@@ -825,6 +865,9 @@ impl Source {
                 let staging = StagingId(cx.shared.rng.next_u64());
                 self.record(cx, DirtyLogStep::Compare(staging));
                 self.send_begin(cx);
+            }
+            (_, ResyncMessage::Unrelated) if self.has_asked_to_give_back => {
+                self.phase = Phase::GivenBack
             }
             (_, ResyncMessage::Room(room)) => {
                 cx.shared.resync.path(self.joiner).hear_room(cx.now, room)

@@ -28,12 +28,13 @@ use crate::types::config::{LogPoint, Seal};
 use crate::types::extent::Piece;
 use crate::types::extent_set::ExtentSet;
 use crate::types::ids::{GroupId, NodeId, VolumeId};
-use crate::types::position::Index;
+use crate::types::position::{Index, Position};
 use crate::types::resync::{Attempt, ChunkId, ResumePoint, StagingId};
 use crate::types::scrub::Rescrub;
 use crate::types::snapshot::SnapshotOrder;
 use crate::types::store::{Change, ImageId};
 use crate::types::validate::{Validate, Validity, in_range, require};
+use crate::wire::message::ResyncMessage;
 
 /// A journalled change to the staged layer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +49,7 @@ pub enum StagingStep {
     Seal(Seal, Box<SealedState>),
     /// Frees a volume that the members have deleted, in the old image as well as in the layer.
     Delete(VolumeId),
-    /// Frees a layer that a promotion has abandoned.
+    /// Frees a layer that a promotion has abandoned, or whose room another group needs.
     Discard,
     /// Moves the staged layers to match the source's snapshots, which invalidates any seal.
     Follow(Snapshots),
@@ -273,18 +274,29 @@ impl DurableReplica {
         maps.flat_map(DirtyMap::bitmaps_mut)
     }
 
-    /// The layer, if a source with these `snapshots` [can resume](Staging::can_resume) it.
+    /// The layer, if the source that has sent `begin` [can resume](Staging::can_resume) it. The store beneath
+    /// a layer never changes, so it must have all the entries that it may have to supply.
     pub(super) fn layer_to_resume(
         &self,
         source: NodeId,
-        id: StagingId,
-        staged: Option<ResumePoint>,
-        snapshots: &Snapshots,
+        begin: &ResyncMessage,
     ) -> Option<&Staging> {
+        let ResyncMessage::Begin { staging: id, staged, snapshots, .. } = begin else {
+            return None;
+        };
         self.staging.as_ref().filter(|it| {
-            it.can_resume(source, id, staged)
+            it.can_resume(source, *id, *staged)
                 && it.snapshots.can_follow(self.log.snapshots(), snapshots)
+                && self.last_agreed(begin).is_none()
         })
+    }
+
+    /// The last entry of the tail that was in flight as this copy left, and that the source has committed.
+    pub(super) fn last_agreed(&self, begin: &ResyncMessage) -> Option<Position> {
+        let ResyncMessage::Begin { config, lineage, .. } = begin else { return None };
+        let known = &lineage.as_ref().filter(|_| config.timeline == self.timeline)?.committed;
+        let is_committed = |at: &Position| known.iter().any(|it| it.view == at.view && it >= at);
+        self.log.unapplied().map(|(at, _)| at).rfind(is_committed)
     }
 
     /// A snapshot that the layout deletes, and the source has no longer. A step would withdraw a seal.
@@ -417,7 +429,7 @@ impl DurableReplica {
 
     /// The sealed state for a joiner that has stored all the parts of `transfer`.
     pub(super) fn sealed_state_after(&self, joiner: NodeId, transfer: &MapTransfer) -> SealedState {
-        let (mut dirty_logs, mut partial) = (self.dirty_logs.clone(), Vec::new());
+        let (mut dirty_logs, mut partial) = (self.dirty_logs_in_format(), Vec::new());
         dirty_logs
             .retain(|node, it| *node != joiner && it.bad_sectors.encoded_len() <= SEALED_MAP_MAX);
         for (absent, dirty_log) in &mut dirty_logs {

@@ -59,8 +59,8 @@ fn as_survivor(test: impl FnOnce(&mut Cx, Config)) {
     durable_state.apply(&Record::Layout(id, Box::new(layout)), &mut Vec::new());
     let options = NodeOptions { id, witnesses: vec![], seed: 1 };
     let shared = &mut Shared::new(&options, Default::default(), Lsn(0), now);
-    let cx =
-        &mut Cx { now, group: GROUP, durable: durable_state.replica_mut(GROUP).unwrap(), shared };
+    let durable = durable_state.replica_mut(GROUP).unwrap();
+    let cx = &mut Cx { now, group: GROUP, slot: Default::default(), durable, shared };
     cx.record(Step::Acceptor(Box::new(AcceptorStep::Accept(alone.clone()))));
     cx.record(Step::Acceptor(Box::new(AcceptorStep::Active(alone.clone()))));
     cx.record(Step::Append(Entry::Resize { volume: VOLUME, size: BLOCK }));

@@ -34,6 +34,11 @@ const BLOCKING_WRITES_RATE: f64 = 8e6;
 /// The smallest target for queueing delay. Scheduling noise hides a shorter queue.
 const TARGET_MIN: Duration = Duration::from_micros(100);
 
+/// On a slow link that is less than a block, and live writes leave so short a queue empty too often. So the target
+/// is the time of as many blocks as at 1 Gb/s, as far as a probe pause drains that. See `journal/the-long-cut.md`.
+const TARGET_BLOCKS: u32 = 3;
+const TARGET_BLOCKS_MAX: Duration = Duration::from_micros(1500);
+
 /// The target for queueing delay when no mirrored write is known to share the link. It keeps the
 /// link busy while a process is slow to wake.
 const TARGET_NO_FOREGROUND: Duration = Duration::from_micros(1500);
@@ -287,7 +292,8 @@ impl Throttle {
         let bias = (WINDOW_NEUTRAL / self.window as f64).sqrt().sqrt().clamp(0.5, 1.3);
         let (base_rtt, noise) = (self.base_rtt(), self.rtt_estimator.noise());
         let least = if self.no_foreground { TARGET_NO_FOREGROUND + 2 * noise } else { TARGET_MIN };
-        let target = least.max(base_rtt / 20).max(noise).mul_f64(bias);
+        let blocks = (self.rtt_estimator.block_time() * TARGET_BLOCKS).min(TARGET_BLOCKS_MAX);
+        let target = least.max(blocks).max(base_rtt / 20).max(noise).mul_f64(bias);
         match self.round.held_back {
             Some(Urgency::BlockingWrites | Urgency::Frozen) => target.max(base_rtt / 2),
             _ if self.has_share => target.max(base_rtt / 2).max(TARGET_NO_FOREGROUND + 2 * noise),

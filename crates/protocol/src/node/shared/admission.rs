@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use super::bulk_window::BulkWindow;
+use crate::node::slots::{Slot, SlotQueue};
 use crate::types::class::Class;
-use crate::types::ids::GroupId;
 use crate::types::time::Instant;
-use crate::util::ready_queue::ReadyQueue;
 use crate::window::{Window, cost};
 
 /// Once the window of small writes is this large, it is kept to a round trip and [`DEEP_QUEUE`].
@@ -24,8 +23,8 @@ pub(in crate::node) struct WriteAdmission {
     pub(in crate::node) bulk: BulkWindow,
     /// The bytes that have left those windows, and have yet to commit.
     pub(in crate::node) unrecorded: u64,
-    /// The groups that have writes to admit, indexed by [`Class`].
-    pub(in crate::node) waiting: [ReadyQueue<GroupId>; 2],
+    /// The replicas that have writes to admit, indexed by [`Class`].
+    pub(in crate::node) waiting: [SlotQueue; 2],
 }
 
 impl WriteAdmission {
@@ -60,8 +59,8 @@ impl WriteAdmission {
         self.bulk.note_small_write(now, cost(payload), !self.waiting[Class::Bulk].is_empty());
     }
 
-    /// Dequeues the next group that waits for a window with room. Small writes go first.
-    pub(in crate::node) fn next_turn(&mut self, now: Instant) -> Option<(GroupId, Class)> {
+    /// Dequeues the next replica that waits for a window with room. Small writes go first.
+    pub(in crate::node) fn next_turn(&mut self, now: Instant) -> Option<(Slot, Class)> {
         let room = [self.small.has_room(), self.has_room_for_bulk(now)];
         let mut open = Class::BOTH.into_iter().filter(|class| room[*class]);
         open.find_map(|class| Some((self.waiting[class].pop()?, class)))

@@ -184,6 +184,10 @@ impl BulkWindow {
         self.extra = if is_held_up { self.limit.min(EXTRA_MAX) } else { 0 };
     }
 
+    pub(in crate::node) fn is_empty(&self) -> bool {
+        self.in_flight == 0
+    }
+
     /// Notes a small write's latency, which shows the base before any bulk has been sent.
     pub(in crate::node) fn observe(&mut self, took: Duration) {
         self.base.observe(took);

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::types::ids::{GatewayId, GroupId, Site};
+use crate::connections::Connections;
+use crate::types::ids::{GatewayId, GroupId, Peer, Site};
 use crate::types::position::RequestId;
 use crate::types::stages::NodeTimes;
 use crate::types::time::Instant;
@@ -44,7 +45,7 @@ impl Caller {
     /// Begins the request's next stage, and returns the microseconds that the last one took.
     pub(in crate::node) fn next_stage(&mut self, now: Instant) -> u32 {
         let began = std::mem::replace(&mut self.stage_began, now);
-        now.since(began).as_micros().try_into().unwrap_or(u32::MAX)
+        now.0.saturating_sub(began.0).try_into().unwrap_or(u32::MAX)
     }
 }
 
@@ -57,8 +58,15 @@ pub(in crate::node) struct Clients {
     has_met: [bool; 2],
     /// How many groups each gateway watches.
     watched: BTreeMap<GatewayId, usize>,
-    /// For each group, the gateways that watch it and the route that each was last told.
-    watchers: Map<GroupId, SmallVec<(GatewayId, Option<Routing>)>>,
+    watchers: Map<GroupId, SmallVec<Watcher>>,
+}
+
+/// A gateway that watches a group.
+struct Watcher {
+    gateway: GatewayId,
+    told: Option<Routing>,
+    /// Whether its connection is attended for this group's sake.
+    is_attended: bool,
 }
 
 impl Clients {
@@ -67,10 +75,13 @@ impl Clients {
         self.has_met[site.index()] = true;
         self.connected.entry(gateway).or_insert((self.connections, site));
         let watchers = self.watchers.entry(group).or_default();
-        let before = watchers.len();
-        watchers.retain(|(watcher, _)| *watcher != gateway);
-        watchers.push((gateway, None));
-        *self.watched.entry(gateway).or_default() += watchers.len() - before;
+        match watchers.iter_mut().find(|it| it.gateway == gateway) {
+            Some(watcher) => watcher.told = None,
+            None => {
+                watchers.push(Watcher { gateway, told: None, is_attended: false });
+                *self.watched.entry(gateway).or_default() += 1;
+            }
+        }
     }
 
     /// Whether a gateway watches more groups than a deployment has, so that it has made some up.
@@ -87,19 +98,43 @@ impl Clients {
     /// The groups that `gateway` watches, each with the gateway's site.
     pub(in crate::node) fn watched_by(&self, gateway: GatewayId) -> Vec<(GroupId, Site)> {
         let Some((_, site)) = self.connected.get(&gateway) else { return Vec::new() };
-        let watched = self.watchers.iter().filter(|(_, all)| all.iter().any(|it| it.0 == gateway));
+        let watched =
+            self.watchers.iter().filter(|(_, all)| all.iter().any(|it| it.gateway == gateway));
         watched.map(|(group, _)| (*group, *site)).collect()
     }
 
     pub(in crate::node) fn watching(&self, group: GroupId) -> impl Iterator<Item = GatewayId> {
-        self.watchers.get(&group).into_iter().flatten().map(|(gateway, _)| *gateway)
+        self.watchers.get(&group).into_iter().flatten().map(|it| it.gateway)
     }
 
-    pub(in crate::node) fn forget(&mut self, gateway: GatewayId) {
+    /// Says whether the group's watchers must notice a cut even while they send nothing.
+    pub(in crate::node) fn attend(
+        &mut self,
+        now: Instant,
+        connections: &mut Connections,
+        group: GroupId,
+        attends: bool,
+    ) {
+        for it in self.watchers.get_mut(&group).into_iter().flatten() {
+            if std::mem::replace(&mut it.is_attended, attends) != attends {
+                connections.attend(now, Peer::Gateway(it.gateway), attends);
+            }
+        }
+    }
+
+    pub(in crate::node) fn forget(
+        &mut self,
+        now: Instant,
+        connections: &mut Connections,
+        gateway: GatewayId,
+    ) {
         self.connected.remove(&gateway);
         self.watched.remove(&gateway);
         self.watchers.retain(|_, watchers| {
-            watchers.retain(|(watcher, _)| *watcher != gateway);
+            if watchers.iter().any(|it| it.gateway == gateway && it.is_attended) {
+                connections.attend(now, Peer::Gateway(gateway), false);
+            }
+            watchers.retain(|it| it.gateway != gateway);
             !watchers.is_empty()
         });
     }
@@ -133,7 +168,7 @@ impl Clients {
     ) -> impl Iterator<Item = (GatewayId, Routing)> {
         let watchers = self.watchers.get_mut(&group).into_iter().flatten();
         let connected = &self.connected;
-        watchers.filter_map(move |(gateway, told)| {
+        watchers.filter_map(move |Watcher { gateway, told, .. }| {
             let route = route(connected.get(gateway)?.1);
             (told.replace(route) != Some(route)).then_some((*gateway, route))
         })

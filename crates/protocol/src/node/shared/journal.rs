@@ -4,9 +4,10 @@
 use std::collections::VecDeque;
 
 use crate::Effect;
+use crate::node::slots::Slot;
 use crate::node::{NodeOutput, Record};
 use crate::pace::DiskPace;
-use crate::types::ids::{GroupId, Lsn};
+use crate::types::ids::Lsn;
 use crate::types::store::{Asker, Change, Query, QueryId, StoreOp, Unencoded};
 
 /// The node's queues of journal records and store operations. The driver performs the I/O.
@@ -16,8 +17,8 @@ pub(in crate::node) struct Journal {
     records: Vec<(Lsn, Record)>,
     /// Store operations in order, each with the record that must be durable before it is issued.
     store_ops: VecDeque<(Lsn, StoreOp)>,
-    /// The groups to advance once a record is durable, in the order of the records.
-    waiters: VecDeque<(Lsn, GroupId)>,
+    /// The replicas to advance once a record is durable, in the order of the records.
+    waiters: VecDeque<(Lsn, Slot)>,
     pub(in crate::node) pace: DiskPace,
 }
 
@@ -34,9 +35,17 @@ impl Journal {
     }
 
     /// Queues a record for the journal, and moves its `changes` into the queue for the store.
+    #[inline(always)]
     pub(in crate::node) fn append(&mut self, record: Record, changes: &mut Vec<Change>) -> Lsn {
-        let mut lazy = record.is_lazy();
+        let lazy = record.is_lazy();
         let lsn = self.push(record);
+        if !changes.is_empty() {
+            self.queue_changes(lsn, lazy, changes);
+        }
+        lsn
+    }
+
+    fn queue_changes(&mut self, lsn: Lsn, mut lazy: bool, changes: &mut Vec<Change>) {
         for change in changes.drain(..) {
             // A committed write is already durable as a log entry, and a staged block has no effect
             // until admission. Other changes cannot be undone, so their record must be durable
@@ -50,7 +59,6 @@ impl Journal {
             }
             self.store_ops.push_back((if early { Lsn(0) } else { lsn }, StoreOp::Change(change)));
         }
-        lsn
     }
 
     pub(super) fn query(&mut self, id: QueryId, query: Query, asker: Asker) {
@@ -67,13 +75,13 @@ impl Journal {
         self.synced = lsn;
     }
 
-    pub(super) fn add_waiter(&mut self, lsn: Lsn, group: GroupId) {
-        self.waiters.push_back((lsn, group));
+    pub(super) fn add_waiter(&mut self, lsn: Lsn, slot: Slot) {
+        self.waiters.push_back((lsn, slot));
     }
 
-    /// Dequeues a group whose record has become durable.
-    pub(super) fn pop_synced_waiter(&mut self) -> Option<GroupId> {
-        self.waiters.pop_front_if(|(lsn, _)| *lsn <= self.synced).map(|(_, group)| group)
+    /// Dequeues a replica whose record has become durable.
+    pub(super) fn pop_synced_waiter(&mut self) -> Option<Slot> {
+        self.waiters.pop_front_if(|(lsn, _)| *lsn <= self.synced).map(|(_, slot)| slot)
     }
 
     pub(in crate::node) fn is_synced(&self, lsn: Lsn) -> bool {
@@ -93,6 +101,7 @@ impl Journal {
         }
     }
 
+    #[inline(always)]
     fn push(&mut self, record: Record) -> Lsn {
         self.last.0 += 1;
         if !record.is_lazy() {

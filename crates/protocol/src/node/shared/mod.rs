@@ -5,6 +5,7 @@ mod bulk_window;
 mod calendar;
 mod clients;
 mod journal;
+mod passes;
 mod requests;
 mod vigil;
 
@@ -20,6 +21,7 @@ use self::vigil::Vigil;
 use super::durable_state::{DurableReplica, Record, Step};
 use super::replica::Purpose;
 use super::resync::{Diverged, Scheduler};
+use super::slots::{Slot, SlotQueue};
 use super::{NodeOptions, NodeOutput};
 use crate::connections::Connections;
 use crate::pace::{DiskVerdict, Pauses};
@@ -33,7 +35,6 @@ use crate::types::resync::Attempt;
 use crate::types::store::{Asker, Change, Query};
 use crate::types::time::Instant;
 use crate::types::version::Version;
-use crate::util::ready_queue::ReadyQueue;
 use crate::util::rng::Rng;
 use crate::wire::message::{GroupMessage, Reply, ViewNonce};
 
@@ -56,6 +57,7 @@ pub(super) struct Shared {
     /// The nodes that have held a replica of one of this node's shards since it started.
     pub(super) partners: BTreeMap<NodeId, Site>,
     pub(super) clients: Clients,
+    pub(super) passes: passes::Passes,
 
     // The disk and the driver.
     pub(super) journal: Journal,
@@ -74,7 +76,7 @@ pub(super) struct Shared {
 
     // Which replica runs next.
     /// The replicas to advance at the next poll.
-    pub(super) touched: ReadyQueue<GroupId>,
+    pub(super) touched: SlotQueue,
     pub(super) timers: Timers,
     /// When the next step of the background scrub is due, for each shard that this node sequences.
     pub(super) scrubs: Timers,
@@ -111,6 +113,7 @@ impl Shared {
         // The first lane's first number is the incarnation.
         rng.next_u32();
         let mut connections = Connections::new(now);
+        connections.choose_phase(options.seed);
         let mut witnesses = options.witnesses.clone();
         witnesses.sort();
         for witness in &witnesses {
@@ -130,6 +133,7 @@ impl Shared {
             records_at_siblings: false,
             partners: BTreeMap::new(),
             clients: Clients::default(),
+            passes: Default::default(),
             journal: Journal::new(last),
             changes: Vec::new(),
             queries: Queries::new(),
@@ -138,7 +142,7 @@ impl Shared {
             disk: DiskVerdict::default(),
             pauses: Pauses::default(),
             outputs: Vec::new(),
-            touched: ReadyQueue::default(),
+            touched: SlotQueue::default(),
             timers: Timers::default(),
             scrubs: Timers::default(),
             writes: WriteAdmission::new(),
@@ -171,8 +175,8 @@ impl Shared {
 
     pub(super) fn handle_synced(&mut self, lsn: Lsn) {
         self.journal.handle_synced(lsn);
-        while let Some(group) = self.journal.pop_synced_waiter() {
-            self.touched.push(group);
+        while let Some(slot) = self.journal.pop_synced_waiter() {
+            self.touched.push(slot);
         }
     }
 
@@ -195,6 +199,11 @@ impl Shared {
         shard: Option<ShardIndex>,
         route: impl Fn(Site) -> Routing,
     ) {
+        if shard.is_some() {
+            for gateway in self.passes.take_unchecked(group) {
+                self.connections.send(Peer::Gateway(gateway), group, GroupMessage::Repeat);
+            }
+        }
         for (gateway, (route, absence)) in self.clients.reroute(group, route) {
             self.connections.send(
                 Peer::Gateway(gateway),
@@ -209,23 +218,28 @@ impl Shared {
 pub(super) struct Cx<'a> {
     pub(super) now: Instant,
     pub(super) group: GroupId,
+    pub(super) slot: Slot,
     pub(super) durable: &'a mut DurableReplica,
     pub(super) shared: &'a mut Shared,
 }
 
 impl Cx<'_> {
     /// Applies a step to the durable state in memory, and queues it for the journal.
+    #[inline]
     pub(super) fn record(&mut self, step: Step) -> Lsn {
         self.durable.check(&step).expect("recovery would refuse this record");
         self.durable.apply(&step, &mut self.shared.changes);
-        self.shared.queries.note_changes(&self.shared.changes);
+        if !self.shared.changes.is_empty() {
+            self.shared.queries.note_changes(&self.shared.changes);
+        }
         self.shared.journal.append(Record::Step(self.group, step), &mut self.shared.changes)
     }
 
     /// Like [`Cx::record`], and advances the replica once the step is durable.
+    #[inline]
     pub(super) fn record_and_wait(&mut self, step: Step) -> Lsn {
         let lsn = self.record(step);
-        self.shared.journal.add_waiter(lsn, self.group);
+        self.shared.journal.add_waiter(lsn, self.slot);
         lsn
     }
 
@@ -248,10 +262,12 @@ impl Cx<'_> {
         self.shared.journal.query(id, query.in_group(self.group), asker);
     }
 
+    #[inline]
     pub(super) fn send(&mut self, node: NodeId, message: GroupMessage) {
         self.shared.connections.send(Peer::Node(node), self.group, message);
     }
 
+    #[inline]
     pub(super) fn reply(&mut self, caller: Caller, reply: Reply) {
         if self.shared.clients.is_current(caller) {
             let message = GroupMessage::Reply(caller.id, reply, caller.times);

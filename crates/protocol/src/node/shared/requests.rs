@@ -1,6 +1,6 @@
 //! The requests that a node has made of its driver, and which replica waits for each answer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::node::GiveUpId;
@@ -12,6 +12,7 @@ use crate::types::ids::GroupId;
 use crate::types::resync::Attempt;
 use crate::types::store::{Change, ImageId, QueryId};
 use crate::types::time::Instant;
+use crate::util::series::Series;
 use crate::wire::message::Preference;
 
 /// The most writes that are remembered for the queries that they have overtaken.
@@ -19,7 +20,7 @@ const WRITES_MAX: usize = 1 << 16;
 
 /// The queries that the store has yet to answer. It may answer them in any order.
 pub(in crate::node) struct Queries {
-    pub(in crate::node) pending: BTreeMap<QueryId, (GroupId, Purpose)>,
+    pub(in crate::node) pending: Series<QueryId, (GroupId, Purpose)>,
     /// How many of them are steps of a scrub.
     pub(in crate::node) scrub_steps: u32,
     /// The bytes of the hosts' reads that have begun, and whose lease checks have not passed.
@@ -37,7 +38,7 @@ pub(in crate::node) struct Queries {
 impl Queries {
     pub(super) fn new() -> Queries {
         Queries {
-            pending: BTreeMap::new(),
+            pending: Series::default(),
             scrub_steps: 0,
             read_ahead: 0,
             last: QueryId(0),
@@ -66,7 +67,7 @@ impl Queries {
 
     /// Remembers the changes that the answers to the pending queries will not reflect.
     pub(super) fn note_changes(&mut self, changes: &[Change]) {
-        let Some((&oldest, _)) = self.pending.first_key_value() else { return self.writes.clear() };
+        let Some((&oldest, _)) = self.pending.iter().next() else { return self.writes.clear() };
         while self.writes.pop_front_if(|(after, ..)| *after < oldest).is_some() {}
         for change in changes {
             match change {
@@ -109,7 +110,10 @@ impl Queries {
     /// Times the hosts' reads over the `span` since the last tick. Returns whether the verdict is new.
     pub(in crate::node) fn tick(&mut self, now: Instant, span: Duration) -> bool {
         self.pace.tick(now, span, self.last, |due| {
-            self.pending.range(..=due).any(|(_, (_, it))| matches!(it, Purpose::Client(..)))
+            self.pending
+                .iter()
+                .take_while(|(id, _)| **id <= due)
+                .any(|(_, (_, it))| matches!(it, Purpose::Client(..)))
         });
         let slowness = self.pace.verdict(now);
         std::mem::replace(&mut self.slowness, slowness) != slowness

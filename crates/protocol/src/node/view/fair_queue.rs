@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 use crate::types::ids::VolumeId;
 
 /// A first-in, first-out queue for each volume. The volumes are served in turn.
+#[repr(C)]
 pub(super) struct FairQueue<T> {
+    len: usize,
+    served_last: VolumeId,
     /// The item of a queue that has had only one since it was empty. That then touches no other memory.
     only: Option<(VolumeId, T)>,
     /// In the order of the volumes. None is empty.
     queues: Vec<(VolumeId, VecDeque<T>)>,
-    len: usize,
-    served_last: VolumeId,
 }
 
 impl<T> Default for FairQueue<T> {
@@ -33,12 +34,17 @@ impl<T> FairQueue<T> {
         self.queues.binary_search_by_key(&volume, |(volume, _)| *volume)
     }
 
+    #[inline(always)]
     pub(super) fn push(&mut self, volume: VolumeId, item: T) {
         self.len += 1;
-        if self.len == 1 {
-            self.only = Some((volume, item));
-            return;
+        match self.len {
+            1 => self.only = Some((volume, item)),
+            _ => self.push_behind(volume, item),
         }
+    }
+
+    #[inline(never)]
+    fn push_behind(&mut self, volume: VolumeId, item: T) {
         for (volume, item) in self.only.take().into_iter().chain([(volume, item)]) {
             let at = self.find(volume).unwrap_or_else(|at| {
                 self.queues.insert(at, (volume, VecDeque::with_capacity(1)));
@@ -48,10 +54,14 @@ impl<T> FairQueue<T> {
         }
     }
 
+    #[inline(always)]
     pub(super) fn pop(&mut self) -> Option<T> {
+        if let Some((volume, item)) = self.only.take() {
+            (self.served_last, self.len) = (volume, 0);
+            return Some(item);
+        }
         let later = self.queues.partition_point(|(volume, _)| *volume <= self.served_last);
-        let next = self.queues.get(later).or(self.queues.first()).map(|(volume, _)| *volume);
-        self.served_last = next.or(self.only.as_ref().map(|(volume, _)| *volume))?;
+        self.served_last = self.queues.get(later).or(self.queues.first())?.0;
         self.pop_again()
     }
 

@@ -16,6 +16,7 @@
 //! A forwarded entry has a serial, since a write may wait for its [`order`] while others pass it.
 //! A message that does not fit ends the view.
 
+mod acks;
 mod checks;
 mod fair_queue;
 mod order;
@@ -32,6 +33,7 @@ mod writes;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use self::acks::Acks;
 use self::checks::Checks;
 use self::order::{Entered, Order};
 use self::reads::Reads;
@@ -58,10 +60,11 @@ use crate::types::layout::VolumeSpec;
 use crate::types::position::{Index, Position, View};
 use crate::types::scrub::Rescrub;
 use crate::types::store::{Answer, Digests};
+use crate::types::time::Instant;
 use crate::types::version::Version;
-use crate::util::prefetch::prefetch;
+use crate::util::prefetch::{prefetch, prefetch_front, rewind};
 use crate::util::tables::SmallVec;
-use crate::wire::message::{FetchId, GroupMessage, Reached, Reply, Serial, ViewMessage};
+use crate::wire::message::{FetchId, GroupMessage, Reply, Serial, ViewMessage};
 
 /// The tail is measured whenever it has grown by this many entries.
 const TAIL_CHECK_PERIOD: usize = 256;
@@ -82,9 +85,15 @@ pub(super) enum ViewQuery {
 /// The error for a message that is invalid in the view's current state. It ends the view.
 pub(super) struct OutOfStep;
 
-/// A replica's volatile state for the view that it is in.
+/// A replica's volatile state for the view that it is in. What the hosts' traffic needs comes first.
+#[repr(C)]
 pub(super) struct OpenView {
     id: View,
+    last_serial: Serial,
+    /// Whether every member is known to have entered the view durably.
+    established: bool,
+    /// Whether [`OpenView::follow_layout`] has run for the current layout.
+    follows_layout: bool,
     sequencer: NodeId,
     /// The other members, those of this site first.
     others: SmallVec<NodeId>,
@@ -92,8 +101,6 @@ pub(super) struct OpenView {
     upstream: NodeId,
     /// The members that this replica sends entries to.
     downstream: SmallVec<NodeId>,
-    /// Whether every member is known to have entered the view durably.
-    established: bool,
     /// The last index that is durable here, once the entry into the view is.
     durable: Option<Index>,
     /// The indexes that await a sync, each with the position of its journal record.
@@ -101,29 +108,48 @@ pub(super) struct OpenView {
     /// The entries that have been forwarded towards the sequencer and have no index yet, in the
     /// order sent.
     forwarded: VecDeque<(Serial, Author, Entry)>,
-    last_serial: Serial,
     /// The last entry that may be no gateway's. Applying it can give the replica other work.
     last_own_entry: Index,
     /// The last bulk write that another member has admitted.
     last_foreign_bulk: Index,
-    /// Whether [`OpenView::follow_layout`] has run for the current layout.
-    follows_layout: bool,
-    order: Order<Author>,
-    service: Service,
+    taking: Option<Box<Taking>>,
+    pauses: pause::Pauses,
     checks: Checks,
     reads: Reads,
     repairer: Repairer,
+    order: Order<Author>,
+    service: Service,
     writing_back: Option<Box<WritingBack>>,
     /// This replica's answer to a step of the scrub. It is held until repair of the damage that it
     /// shows has been tried.
     unsent_digests: Option<(Index, Digests)>,
     verifier: Verifier,
-    taking: Option<Box<Taking>>,
+    acks: Acks,
     poll: Option<Box<rollback::Poll>>,
-    pauses: pause::Pauses,
+}
+
+fn is_synced(cx: &Cx, lsn: Lsn) -> bool {
+    cx.is_synced(lsn) || mutants::active(Mutant::AckBeforeSync)
 }
 
 impl OpenView {
+    pub(super) const HOT_LEN: usize = std::mem::offset_of!(OpenView, service) + Service::HOT_LEN;
+
+    #[inline]
+    pub(super) fn prefetch_queues(&self) {
+        prefetch_front(&self.unsynced);
+        if self.forwarded.capacity() > 0 {
+            prefetch_front(&self.forwarded);
+        }
+        self.service.prefetch_queue();
+        self.order.prefetch_queues();
+    }
+
+    #[inline]
+    pub(super) fn prefetch_writers(&self, volume: VolumeId) {
+        self.order.prefetch_writers(volume);
+    }
+
     pub(super) fn enter(
         cx: &mut Cx,
         id: View,
@@ -165,6 +191,7 @@ impl OpenView {
             last_own_entry: cx.durable.log.end().index,
             last_foreign_bulk: Index(0),
             follows_layout: false,
+            acks: Acks::new(others.len()),
             order: Order::new(cx.now, cx.durable.log.end().index, sequencer == me.node),
             service: Service::new(cx),
             checks: Checks::default(),
@@ -230,6 +257,7 @@ impl OpenView {
             && (self.sequencer != cx.shared.id || self.verifier.is_idle())
     }
 
+    #[inline(always)]
     fn send(&self, cx: &mut Cx, to: NodeId, message: ViewMessage) {
         cx.send(to, GroupMessage::InView(self.id, message));
     }
@@ -246,7 +274,9 @@ impl OpenView {
 
     /// Appends an entry that this member has not been forwarded, and no gateway has given it.
     fn append(&mut self, cx: &mut Cx, entry: Entry) -> Index {
-        self.rewind_scrub_for(cx, &entry);
+        if !matches!(entry, Entry::Write(_)) {
+            self.rewind_scrub_for(cx, &entry);
+        }
         self.append_from(cx, entry, Entered::At(self.upstream), None)
     }
 
@@ -345,6 +375,10 @@ impl OpenView {
         Ok(())
     }
 
+    pub(super) fn has_new_sync(&self, cx: &Cx) -> bool {
+        self.unsynced.front().is_some_and(|(lsn, _)| is_synced(cx, *lsn))
+    }
+
     /// Applies the entries that are durable at every member, or that another member reports as
     /// committed. Then tells the others what has become durable here.
     ///
@@ -355,11 +389,12 @@ impl OpenView {
         cx: &mut Cx,
         peers: &PeerReplicas,
         recorded: Index,
+        steady_until: Instant,
     ) -> Option<Position> {
-        let synced = |lsn| cx.is_synced(lsn) || mutants::active(Mutant::AckBeforeSync);
-        let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| synced(*lsn)));
+        let durable = std::iter::from_fn(|| self.unsynced.pop_front_if(|it| is_synced(cx, it.0)));
         let newly_durable = durable.last().map(|(_, index)| index);
         if let Some(durable) = newly_durable {
+            rewind(&mut self.unsynced);
             // The others' bulk windows need to know how long the acknowledgement queues.
             if self.durable.is_some_and(|before| before < self.last_foreign_bulk) {
                 self.date_next_messages(cx);
@@ -368,14 +403,17 @@ impl OpenView {
         }
         let ours = self.durable?;
 
-        let theirs = || self.others.iter().map(|node| peers.get(*node)?.reached_in(self.id));
-        let everywhere = theirs().try_fold(ours, |least, it| Some(least.min(it?.durable)));
-        let committed_elsewhere = theirs().flatten().map(|it| it.committed.min(ours)).max();
+        let (mut everywhere, mut committed_elsewhere) = (Some(ours), Index(0));
+        for node in &self.others {
+            let theirs = peers.get(*node).and_then(|it| it.reached_in(self.id));
+            everywhere = everywhere.min(theirs.map(|it| it.durable));
+            committed_elsewhere =
+                committed_elsewhere.max(theirs.map_or(Index(0), |it| it.committed.min(ours)));
+        }
         self.established |= everywhere.is_some();
         self.service.note_queueing(cx, &self.others);
         self.service.release(cx, everywhere.unwrap_or_default(), &self.others);
-        let mut limit =
-            everywhere.map(|it| it.min(recorded)).max(committed_elsewhere).unwrap_or_default();
+        let mut limit = everywhere.unwrap_or_default().min(recorded).max(committed_elsewhere);
         if mutants::active(Mutant::CommitAlone) {
             limit = ours;
         }
@@ -388,23 +426,23 @@ impl OpenView {
             self.others.iter().for_each(|it| cx.shared.connections.note_commit(Peer::Node(*it)));
         }
 
-        if let Some(durable) = newly_durable {
-            let reached = Reached { durable, committed: cx.durable.log.committed().index };
-            self.others.iter().for_each(|node| self.send(cx, *node, ViewMessage::Reached(reached)));
-        }
+        self.acknowledge(cx, newly_durable.is_some(), steady_until);
         everywhere.map(|index| cx.durable.log.position_at(index))
     }
 
     /// Applies entries up to `limit`. It stops after a `Compare` entry, so that every member reads
     /// its store at exactly that index.
     fn apply(&mut self, cx: &mut Cx, limit: Index) {
-        let mut comparison = None;
+        let (mut comparison, mut has_policy) = (None, false);
         for (position, entry) in cx.durable.log.unapplied().take_while(|(at, _)| at.index <= limit)
         {
             if let Entry::Write(write) = entry {
                 prefetch(&**write);
             }
-            self.repairer.exclude_written(entry);
+            has_policy |= matches!(entry, Entry::Fence { .. } | Entry::Delete { .. });
+            if !self.repairer.is_idle() {
+                self.repairer.exclude_written(entry);
+            }
             comparison = Some(match *entry {
                 _ if position.view != self.id => continue,
                 Entry::Compare { volume, from } => (position.index, volume, None, from),
@@ -415,19 +453,31 @@ impl OpenView {
             });
             break;
         }
+        if has_policy {
+            // It may change whether the gateways' connections are attended.
+            cx.wake_at(cx.now);
+        }
         let was_wanted = cx.durable.rescrub == Rescrub::Wanted;
         cx.record(Step::Commit(comparison.map_or(limit, |(index, ..)| index)));
         self.follows_layout &= was_wanted || cx.durable.rescrub != Rescrub::Wanted;
         self.service.note_verdicts(&cx.durable.verdicts);
-        for (gateway, grant) in std::mem::take(&mut cx.durable.roll_calls) {
+        if !cx.durable.roll_calls.is_empty() || comparison.is_some() {
+            self.follow_commit(cx, comparison);
+        }
+    }
+
+    /// Makes the calls that a commit has asked for, and the `comparison` at which it has stopped.
+    #[cold]
+    fn follow_commit(
+        &mut self,
+        cx: &mut Cx,
+        comparison: Option<(Index, VolumeId, Option<VolumeId>, u64)>,
+    ) {
+        for (gateway, call) in std::mem::take(&mut cx.durable.roll_calls) {
             for lane in
                 cx.shared.clients.watching(cx.group).filter(|it| it.process() == gateway.process())
             {
-                cx.shared.connections.send(
-                    Peer::Gateway(lane),
-                    cx.group,
-                    GroupMessage::RollCall(grant),
-                );
+                cx.shared.connections.send(Peer::Gateway(lane), cx.group, call.clone());
             }
         }
         if let Some((index, volume, parent, from)) = comparison {
@@ -473,10 +523,15 @@ impl OpenView {
     /// The sequencer logs the volume changes that the manager wants. Any member also asks it to log
     /// the volumes that the member deleted while absent, the fences that the log lacks, and a new
     /// scrub pass if its recovery or a checkpoint found damage.
+    #[inline]
     pub(super) fn follow_layout(&mut self, cx: &mut Cx) {
-        if std::mem::replace(&mut self.follows_layout, true) {
-            return;
+        if !std::mem::replace(&mut self.follows_layout, true) {
+            self.log_layout(cx);
         }
+    }
+
+    #[inline(never)]
+    fn log_layout(&mut self, cx: &mut Cx) {
         self.log_version(cx, cx.shared.in_force);
         for volume in cx.durable.log.deleted_early().clone() {
             match self.sequencer == cx.shared.id {

@@ -68,6 +68,10 @@ impl Reads {
         !self.new.is_empty()
     }
 
+    pub(super) fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
     pub(super) fn begin(&mut self, read: ClientQuery, check: Option<(View, LeaseCheck)>) {
         self.new.push(ClientQuery { check, ..read });
     }
@@ -108,6 +112,7 @@ impl Reads {
         }
     }
 
+    #[inline(never)]
     pub(super) fn assign_barriers(&mut self, cx: &Cx) {
         for read in self.new.drain(..) {
             let barrier = match read.wanted {
@@ -128,6 +133,7 @@ impl Reads {
 }
 
 impl OpenView {
+    #[inline(never)]
     pub(super) fn accept_read(
         &mut self,
         cx: &mut Cx,
@@ -156,6 +162,7 @@ impl OpenView {
     }
 
     /// Starts the reads whose barriers have committed.
+    #[inline(never)]
     pub(super) fn start_reads(&mut self, cx: &mut Cx) {
         let committed = cx.durable.log.committed().index;
         for (.., read) in self.reads.parked.extract_if(.., |(barrier, ..)| *barrier <= committed) {

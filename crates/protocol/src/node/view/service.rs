@@ -28,6 +28,7 @@ use crate::types::scrub::Rescrub;
 use crate::types::store::Query;
 use crate::types::time::{Instant, TICK};
 use crate::types::validate::Validate;
+use crate::util::prefetch::{prefetch_front, rewind};
 use crate::wire::message::{Reply, Request, Setbacks};
 
 /// The most bytes that one replica may have admitted and not yet committed, for small and for bulk
@@ -107,11 +108,8 @@ impl Admitted {
 
 /// The writes that wait at one replica. Arrays are indexed by [`Class`].
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct Service {
-    new_writes: [FairQueue<QueuedWrite>; 2],
-    /// The trims about which the store has been asked, by their tickets.
-    examined: BTreeMap<u64, QueuedWrite>,
-    last_ticket: u64,
     /// When the queues were last searched for requests that have been given up.
     searched_at: Instant,
     /// The bytes of the admitted writes that are not yet answered.
@@ -120,13 +118,29 @@ pub(super) struct Service {
     numbered: VecDeque<(Index, Admitted)>,
     /// How many of those are durable at every member, and so no longer count against the node's windows.
     released: usize,
+    /// The commit up to which they have been answered.
+    answered: Option<Index>,
     /// The end of the tail that a survivor's view began with, and its bytes. They wait for a recorder too.
     inherited: Option<(Index, u64)>,
+    /// The trims about which the store has been asked, by their tickets.
+    examined: BTreeMap<u64, QueuedWrite>,
+    new_writes: [FairQueue<QueuedWrite>; 2],
+    last_ticket: u64,
     /// How long bulk has lately queued on its way to the members, and their acknowledgements on the way back.
     queueing: Queueing,
 }
 
 impl Service {
+    /// A small write needs no more than this, which ends with the length of the queue of bulk.
+    pub(super) const HOT_LEN: usize = std::mem::offset_of!(Service, new_writes)
+        + size_of::<FairQueue<QueuedWrite>>()
+        + size_of::<usize>();
+
+    #[inline]
+    pub(super) fn prefetch_queue(&self) {
+        prefetch_front(&self.numbered);
+    }
+
     pub(super) fn new(cx: &mut Cx) -> Service {
         let inherited = cx.durable.at_risk.is_exposed().then(|| {
             let tail = cx.durable.log.unapplied();
@@ -144,8 +158,8 @@ impl Service {
 
     /// Times the writes `after` an index and up to `durable`, which have just become durable here.
     pub(super) fn note_synced(&mut self, now: Instant, after: Option<Index>, durable: Index) {
-        let first = self.numbered.partition_point(|(index, _)| Some(*index) <= after);
-        for (_, it) in self.numbered.range_mut(first..).take_while(|(index, _)| *index <= durable) {
+        let newest = self.numbered.iter_mut().rev().take_while(|(index, _)| Some(*index) > after);
+        for (_, it) in newest.filter(|(index, _)| *index <= durable) {
             it.caller.times.journal_micros = it.caller.next_stage(now);
         }
     }
@@ -186,6 +200,7 @@ impl Service {
         }
     }
 
+    #[cold]
     fn examine_trim(&mut self, cx: &mut Cx, trim: QueuedWrite, extent: Extent, view: View) {
         self.last_ticket += 1;
         let query = Query::SplitsShared { volume: trim.volume, extent };
@@ -201,6 +216,7 @@ impl Service {
 
     /// Pops the next volume's first unexpired write. Expired writes are answered with `Retry`, and
     /// do not use up the volume's turn.
+    #[inline(always)]
     fn next_unexpired_write(&mut self, cx: &mut Cx, class: Class) -> Option<QueuedWrite> {
         let queue = &mut self.new_writes[class];
         let mut next = queue.pop()?;
@@ -219,7 +235,14 @@ impl Service {
 
     /// Gives the node's windows back what the writes up to `durable` took. The windows are for the disk
     /// and the link, so a survivor's wait for its recorder must neither fill nor shrink them.
+    #[inline]
     pub(super) fn release(&mut self, cx: &mut Cx, durable: Index, others: &[NodeId]) {
+        if self.numbered.get(self.released).is_some_and(|it| it.0 <= durable) {
+            self.release_some(cx, durable, others);
+        }
+    }
+
+    fn release_some(&mut self, cx: &mut Cx, durable: Index, others: &[NodeId]) {
         let is_local = cx.durable.at_risk.is_exposed();
         while let Some((_, done)) =
             self.numbered.get_mut(self.released).filter(|it| it.0 <= durable)
@@ -268,6 +291,7 @@ impl Service {
             };
             cx.reply(done.caller, reply);
         }
+        rewind(&mut self.numbered);
     }
 }
 
@@ -320,11 +344,16 @@ impl OpenView {
 
     /// A gateway that gives a request up has room to send another, so its window does not bound the queues
     /// of a shard that commits nothing.
+    #[inline]
     fn drop_given_up(&mut self, cx: &mut Cx) {
-        let now = cx.now;
-        if now.since(self.service.searched_at) < GIVEN_UP_AFTER {
-            return;
+        if cx.now >= self.service.searched_at + GIVEN_UP_AFTER {
+            self.search_for_given_up(cx);
         }
+    }
+
+    #[cold]
+    fn search_for_given_up(&mut self, cx: &mut Cx) {
+        let now = cx.now;
         self.service.searched_at = now;
         for queue in &mut self.service.new_writes {
             for write in queue.extract_if(|write| now.since(write.expires) >= GIVEN_UP_AFTER) {
@@ -334,6 +363,7 @@ impl OpenView {
         self.reads.drop_given_up(cx);
     }
 
+    #[inline]
     pub(super) fn enqueue(
         &mut self,
         cx: &mut Cx,
@@ -410,30 +440,47 @@ impl OpenView {
         }
     }
 
-    /// Answers the writes that have committed, and starts the reads whose barriers have. New
-    /// requests proceed only if `may_serve`, which requires the leases.
-    pub(in crate::node) fn serve(&mut self, cx: &mut Cx, may_serve: bool) {
-        self.release_writes(cx);
-        self.order.forget_numbered(cx.now, cx.durable.log.committed().index);
-        self.service.acknowledge(cx, &self.others);
-        self.drop_given_up(cx);
-        let service = &self.service;
-        if may_serve {
-            self.reads.assign_barriers(cx);
-            for class in Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty()) {
-                cx.shared.writes.waiting[class].push(cx.group);
-            }
-        }
-        if !may_serve && self.established {
-            self.await_leases(cx);
-        }
-        self.start_reads(cx);
+    pub(in crate::node) fn has_new_request(&self) -> bool {
+        !self.service.new_writes.iter().all(FairQueue::is_empty) || self.reads.has_new()
     }
 
+    /// Answers the writes that have committed, and starts the reads whose barriers have. New
+    /// requests proceed only if `may_serve`, which requires the leases. It may be left out if nothing waits for those.
+    #[inline]
+    pub(in crate::node) fn serve(&mut self, cx: &mut Cx, may_serve: Option<bool>) {
+        if self.holds_writes_in_order() {
+            self.release_writes(cx);
+        }
+        let committed = cx.durable.log.committed().index;
+        self.order.forget_numbered(cx.now, committed);
+        if self.service.answered.replace(committed) != Some(committed) {
+            self.service.acknowledge(cx, &self.others);
+        }
+        self.drop_given_up(cx);
+        let service = &self.service;
+        match may_serve {
+            Some(true) => {
+                if self.reads.has_new() {
+                    self.reads.assign_barriers(cx);
+                }
+                for class in
+                    Class::BOTH.into_iter().filter(|it| !service.new_writes[*it].is_empty())
+                {
+                    cx.shared.writes.waiting[class].push(cx.slot);
+                }
+            }
+            Some(false) if self.established => self.await_leases(cx),
+            Some(false) | None => {}
+        }
+        if self.reads.has_parked() {
+            self.start_reads(cx);
+        }
+    }
+
+    #[cold]
     fn await_leases(&self, cx: &mut Cx) {
         // A lease is renewed for all groups at once, without waking them, so this one must poll.
-        let wanted = !self.service.new_writes.iter().all(FairQueue::is_empty)
-            || self.reads.has_new()
+        let wanted = self.has_new_request()
             || cx.durable.log.rollbacks().prepared().is_some()
             || cx.durable.layout.snapshots.take.is_some();
         let has_changes_to_log = self.sequencer == cx.shared.id
@@ -491,7 +538,7 @@ impl OpenView {
                 Class::Bulk => cx.shared.writes.has_room_for_bulk(cx.now),
             };
             if admitted_bytes >= BULK_PART || !room {
-                return cx.shared.writes.waiting[class].push(cx.group);
+                return cx.shared.writes.waiting[class].push(cx.slot);
             }
             let Some(next) = self.service.next_unexpired_write(cx, class) else { continue };
             if refuse_data && let Some(extent) = next.doubtful_trim(cx) {

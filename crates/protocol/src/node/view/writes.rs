@@ -12,6 +12,7 @@ use crate::log::{Entry, Place, Write};
 use crate::node::shared::{Cx, Sender};
 use crate::types::ids::{GatewayId, NodeId, Peer};
 use crate::types::position::Index;
+use crate::util::prefetch::rewind;
 use crate::wire::message::{
     Concern, Forward, GroupMessage, Question, Refusal, Reply, Serial, Ticket, ViewMessage,
 };
@@ -35,6 +36,7 @@ impl OpenView {
         }
     }
 
+    #[inline(never)]
     fn hold(&mut self, cx: &mut Cx, author: Author, write: Write, arrival: Arrival) {
         let (end, way_back) = (cx.durable.log.end().index, author.way_back());
         let detour = match way_back {
@@ -53,6 +55,7 @@ impl OpenView {
     }
 
     /// Numbers, forwards or refuses the writes that need wait no longer.
+    #[inline(never)]
     pub(super) fn release_writes(&mut self, cx: &mut Cx) {
         let mut position = 0;
         while !self.is_held()
@@ -85,6 +88,9 @@ impl OpenView {
             // The log of a promoted replica may lack fences that were already in effect.
             self.follow_layout(cx);
             return self.append_for(cx, author, entry, arrival.entered);
+        }
+        if matches!(author, Author::Gateway(_)) {
+            self.await_others(cx);
         }
         self.last_serial.0 = self.last_serial.0.wrapping_add(1);
         let clock = cx.shared.connections.peer_clock(Peer::Node(self.upstream));
@@ -158,6 +164,7 @@ impl OpenView {
         verdict: Result<Option<Box<Place>>, Refusal>,
     ) -> Result<(), OutOfStep> {
         let forwarded = self.forwarded.remove(self.position_of(serial)?);
+        rewind(&mut self.forwarded);
         let (_, author, mut entry) = forwarded.expect("it has been found");
         match verdict {
             Ok(place) => {

@@ -10,13 +10,16 @@ use super::{
 };
 use crate::types::ids::Site;
 use crate::types::position::Index;
-use crate::types::validate::{Validate, Validity, host_name, seat_name};
+use crate::types::validate::{Validate, Validity, at_most, host_name, seat_name};
 
 /// How long a contender for a seat waits for those ahead of it to leave.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
 /// How long an anonymous writer must have written nothing before a process may take the volume.
 pub const QUIET: Duration = Duration::from_secs(1);
+
+/// The most writes that one [`AnswersStep::Failed`] names.
+pub const WITHHELD_MAX: usize = 1024;
 
 /// A host in its handshake.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +104,21 @@ pub enum FenceChange {
     Connect { applicant: Applicant, attached: HostAttachment },
     /// Changes the persistent reservations for a registered host.
     Reserve { token: FencingToken, host_id: [u8; 16], change: ReservationChange },
+    /// Says which of a registered host's writes it may still send again. It is answered with a description.
+    Answers { token: FencingToken, step: AnswersStep },
+}
+
+/// See `gateway/hosts/repeats/answers.rs`. Writes are named by their serials on the token's path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AnswersStep {
+    /// The host will never get a success for these.
+    Failed { withheld: Vec<u64> },
+    /// The host still had the path after the entry `since`, so it had sent none of those below `answered` again.
+    Held { since: Index, answered: u64 },
+    /// The gateways that were asked up to this entry have had [`PATIENCE`] to say so.
+    GiveUp { asked: Index },
+    /// The host has been served for so long since this entry that it has sent its repeats.
+    Resent { up_to: Index },
 }
 
 /// See `gateway/hosts/repeats.rs`.
@@ -178,6 +196,7 @@ impl FenceChange {
                 matches!(step, BacklogStep::Await { .. } | BacklogStep::GiveUp)
             }
             FenceChange::Replies { step, .. } => matches!(step, RepliesStep::Read { .. }),
+            FenceChange::Answers { .. } => true,
             _ => self.applicant().is_some(),
         }
     }
@@ -225,6 +244,7 @@ impl FenceChange {
             | FenceChange::HoldStamp { .. }
             | FenceChange::ReleaseStamp { .. }
             | FenceChange::Backlog { .. }
+            | FenceChange::Answers { .. }
             | FenceChange::Replies { .. } => None,
         }
     }
@@ -247,6 +267,9 @@ impl Validate for FenceChange {
             )
             | (_, Some(Applicant { attachment: _, host, seat })) => {
                 host_name(host).and(seat_name(seat))
+            }
+            (FenceChange::Answers { step: AnswersStep::Failed { withheld, .. }, .. }, _) => {
+                at_most(withheld.len(), WITHHELD_MAX)
             }
             _ => Ok(()),
         }

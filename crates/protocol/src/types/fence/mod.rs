@@ -19,8 +19,8 @@ mod status;
 use serde::{Deserialize, Serialize};
 
 pub use self::change::{
-    Applicant, BacklogStep, FenceChange, Newcomer, PATIENCE, QUIET, Reach, RepliesStep,
-    SeatRequest, SiteRoll,
+    AnswersStep, Applicant, BacklogStep, FenceChange, Newcomer, PATIENCE, QUIET, Reach,
+    RepliesStep, SeatRequest, SiteRoll, WITHHELD_MAX,
 };
 pub use self::format_19::{Source, Taker};
 pub(crate) use self::grant::KEPT_WRITES_MAX;
@@ -55,7 +55,7 @@ pub struct FencingToken {
 
 impl FencingToken {
     pub(crate) fn is_of_host(self) -> bool {
-        matches!(self.authority, Authority::Host { .. })
+        self.authority.path_and_mark().is_some()
     }
 
     /// The entry that opened its path, or that its anonymous handshake followed.
@@ -80,6 +80,9 @@ pub enum Authority {
     /// As the registered host that the token names, by the entry that opened its path. A write's `mark` had been
     /// committed before the host sent its data.
     Host { path: Index, mark: Index },
+    /// The same for a write, with its `serial` on that path. When the host sent the data, it had read the answers
+    /// to all the path's writes but the last `unread` before this one.
+    HostWrite { path: Index, mark: Index, serial: u64, unread: u32 },
 }
 
 /// How release 0.3 knew a connection: by the epoch of its shared volume, or by its session.
@@ -95,7 +98,17 @@ impl Authority {
         match self {
             Authority::Anonymous { since, .. } | Authority::Granted { grant: since, .. } => since,
             Authority::Format12(_) => Index(0),
-            Authority::Host { path, .. } => path,
+            Authority::Host { path, .. } | Authority::HostWrite { path, .. } => path,
+        }
+    }
+
+    /// Only a registered host has them.
+    pub(crate) fn path_and_mark(self) -> Option<(Index, Index)> {
+        match self {
+            Authority::Host { path, mark } | Authority::HostWrite { path, mark, .. } => {
+                Some((path, mark))
+            }
+            _ => None,
         }
     }
 }

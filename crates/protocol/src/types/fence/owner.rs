@@ -123,6 +123,8 @@ pub enum ClaimKind {
     Handover,
     /// A handover whose first write displaces the source.
     PostCopy,
+    /// A start that nobody attends. It displaces even the same guest only once that has left, or is lost.
+    Unattended,
 }
 
 impl ClaimKind {

@@ -208,6 +208,12 @@ impl Revocations {
         AttachmentEpoch(if kept_until == last { kept_from.0 } else { last.0 })
     }
 
+    /// The epoch that an attachment has now, if the renamings since have kept its host.
+    pub fn renewed(&self, epoch: AttachmentEpoch) -> AttachmentEpoch {
+        let is_kept = self.contains(epoch) && epoch >= self.oldest_kept_epoch();
+        if is_kept { epoch.max(AttachmentEpoch(self.last_renaming().0)) } else { epoch }
+    }
+
     pub fn last_renaming(&self) -> Detachment {
         self.renamings().last
     }

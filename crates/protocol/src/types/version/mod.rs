@@ -1,4 +1,4 @@
-//! The one number that stands for all messages, stored records and rules. See `docs/formats.md`.
+//! The one number that stands for all messages, stored records and rules. See `docs/dev/formats.md`.
 //!
 //! A deployment has one version **in force**, which rises only when the operator finalises an
 //! upgrade. The one rule: nothing of a version is sent or stored until that version is in force.
@@ -57,6 +57,12 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "Fenced", "Reserved"),
     (Version::TAGGED, "FenceChange", "Connect"),
     (Version::TAGGED, "FenceChange", "Reserve"),
+    (Version::TAGGED, "FenceChange", "Answers"),
+    (Version::TAGGED, "Authority", "HostWrite"),
+    (Version::TAGGED, "Failure", "Unsettled"),
+    (Version::TAGGED, "GroupMessage", "Inquiry"),
+    (Version::TAGGED, "GroupMessage", "Pass"),
+    (Version::TAGGED, "Failure", "OutOfScope"),
     (Version::TAGGED, "Request", "Reservations"),
     (Version::TAGGED, "Outcome", "Reservations"),
     (Version::TAGGED, "Failure", "Late"),
@@ -64,6 +70,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "Failure", "SiteHeld"),
     (Version::TAGGED, "Failure", "BadReservation"),
     (Version::TAGGED, "ViewMessage", "Cut"),
+    (Version::TAGGED, "ViewMessage", "Await"),
     (Version::TAGGED, "Request", "DatedRead"),
     (Version::TAGGED, "GroupMessage", "RollCall"),
     (Version::TAGGED, "FenceChange", "Join"),
@@ -81,6 +88,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "GroupMessage", "Turn"),
     (Version::TAGGED, "GatewayOrder", "LimitWrites"),
     (Version::TAGGED, "ResyncMessage", "LacksRoom"),
+    (Version::TAGGED, "ResyncMessage", "GiveBack"),
 ];
 
 /// What to tell an operator who tries to run this build beside one from before [`Version::OLDEST`].

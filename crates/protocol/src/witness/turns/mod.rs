@@ -8,8 +8,9 @@
 //! 3. under a cap, they do not [fill its route](route).
 //!
 //! A group that has begun goes first for room, so two cannot each take half of it. One that cannot end now
-//! holds neither room, disk nor link. Nothing here is saved, and no rule of safety rests on it.
+//! holds neither room, disk nor link, and in an [`impasse`] gives back what it has staged. Nothing here is saved, and no rule of safety rests on it.
 
+mod impasse;
 mod meter;
 mod route;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::impasse::Impasses;
 use self::meter::Meter;
 use self::route::{Demand, Route};
 use crate::types::ids::{GroupId, NodeId};
@@ -84,6 +86,10 @@ impl Source {
         self.turn == Some(Turn::Go) && !self.need.is_idle
     }
 
+    fn joining_disk(&self) -> NodeId {
+        self.need.joiner.disk()
+    }
+
     /// The bytes for which it keeps its disk and its route busy.
     fn work(&self) -> u64 {
         match self.need {
@@ -113,6 +119,8 @@ struct Group {
     /// When the present trial began, and the bytes that were then left and copied.
     trial: Option<(Instant, u64, u64)>,
     outrun_at: Option<Instant>,
+    /// The verdict of its last trial.
+    was_outrun: bool,
 }
 
 impl Group {
@@ -203,6 +211,7 @@ impl Group {
         let (began, left_then, copied_then) = *self.trial.get_or_insert((now, left, copied));
         if now >= began + TRIAL && copied.abs_diff(copied_then) >= TRIAL_BYTES {
             (self.trial, self.outrun_at) = (None, (left >= left_then).then_some(now));
+            self.was_outrun = left >= left_then;
         }
     }
 }
@@ -247,6 +256,7 @@ pub(super) struct Turns {
     /// What each source's disk has copied lately.
     disks: BTreeMap<NodeId, Meter>,
     routes: BTreeMap<Way, Route>,
+    impasses: Impasses,
     next_plan: Instant,
 }
 
@@ -256,8 +266,13 @@ impl Turns {
         if needs.is_empty() && !self.groups.contains_key(&id) {
             return;
         }
-        let new =
-            || Group { sources: SmallVec::new(), first_heard: now, trial: None, outrun_at: None };
+        let new = || Group {
+            sources: SmallVec::new(),
+            first_heard: now,
+            trial: None,
+            outrun_at: None,
+            was_outrun: false,
+        };
         let sources = &mut self.groups.entry(id).or_insert_with(new).sources;
         for old in sources.iter().filter(|it| it.node == node) {
             let copied = match needs.iter().find(|it| it.joiner == old.need.joiner) {
@@ -290,6 +305,7 @@ impl Turns {
         }
         self.next_plan = now + PERIOD + PERIOD_FOR_EACH * self.groups.len() as u32;
         self.review(now);
+        self.impasses.review(now, &self.groups);
 
         let mut queue = Vec::from_iter(self.groups.iter_mut().map(|(id, group)| {
             let rank = group.rank(self.routes[&group.way()].mean_write_rate());
@@ -327,6 +343,7 @@ impl Turns {
                 let is_short = |it: &Room| it.disk == to && it.bytes > it.free && !it.may_shrink;
                 let is_short = rooms.iter().any(is_short);
                 let turn = match fitting.contains(&to) {
+                    _ if self.impasses.takes_from(to, id) => Turn::GiveBack,
                     true if is_free && is_due && route.admits(*width) => Turn::Go,
                     false if is_short && !was_active => Turn::NoRoom,
                     _ => Turn::Wait,

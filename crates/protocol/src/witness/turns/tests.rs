@@ -31,6 +31,7 @@ fn need(left: u64, write_rate: u64) -> Need {
         protects: 1 << 40,
         room: left,
         free: u64::MAX,
+        staged: 0,
         write_rate,
         is_comparing: false,
         is_idle: false,

@@ -218,6 +218,7 @@ impl Cluster {
                     }
                     Some(RouterOutput::CheckHost(tag)) => self.gateways[id]
                         .handle(self.now, Event::Local(RouterInput::HostChecked(tag))),
+                    Some(RouterOutput::Lapse(..)) => self.lapses[id] += 1,
                     Some(RouterOutput::SaveCuts(cuts)) => self.gateway_disks[id] = cuts,
                     _ => {}
                 }

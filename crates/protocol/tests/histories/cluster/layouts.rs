@@ -25,7 +25,8 @@ impl Cluster {
         let placements = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().map(placement));
         self.layout.revision += 1;
         (self.layout.placements, self.layout.vacating) = (placements(wanted), placements(vacating));
-        told.iter().for_each(|node| self.tell(*node, NodeInput::Layout(self.layout.clone())));
+        told.iter()
+            .for_each(|node| self.tell(*node, NodeInput::Layout(self.layout.clone().into())));
         for gateway in &mut self.gateways {
             let input = RouterInput::Placements(self.layout.group, placements(&WITH_SPARES));
             gateway.handle(self.now, Event::Local(input));
@@ -44,7 +45,7 @@ impl Cluster {
         self.layout.placements.extend(added);
         WITH_SPARES
             .into_iter()
-            .for_each(|node| self.tell(node, NodeInput::Layout(self.layout.clone())));
+            .for_each(|node| self.tell(node, NodeInput::Layout(self.layout.clone().into())));
     }
 
     pub(crate) fn create_volume_in_second_shard(&mut self) {
@@ -61,7 +62,7 @@ impl Cluster {
         for layout in [layout(), founded, verified] {
             for group in (1..=count).map(GroupId) {
                 for node in [A, B] {
-                    self.tell(node, NodeInput::Layout(Layout { group, ..layout.clone() }));
+                    self.tell(node, NodeInput::Layout(Layout { group, ..layout.clone() }.into()));
                 }
             }
             self.run_for(1000);

@@ -127,6 +127,10 @@ pub(crate) struct Cluster {
     pub(crate) isolated: Option<NodeId>,
     /// A node that does not run, but keeps its connections.
     pub(crate) frozen: Option<NodeId>,
+    /// Whether what enters or leaves site b waits, as TCP keeps it through a brief cut.
+    pub(crate) is_site_b_cut_off: bool,
+    /// How often each site's gateway has said that its path has lapsed.
+    pub(crate) lapses: [usize; 2],
     pub(crate) gateway_disks: [Cuts; 2],
     saved_points: [Acknowledged; 2],
     /// If this is set, saves of diverged data are listed here and are not acknowledged.
@@ -287,6 +291,8 @@ impl Cluster {
             has_claimed_clean_exit: false,
             isolated: None,
             frozen: None,
+            is_site_b_cut_off: false,
+            lapses: [0; 2],
             saved_points: Default::default(),
             gateway_disks: Default::default(),
             held_saves: None,

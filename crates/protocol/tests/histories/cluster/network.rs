@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer, Site};
 use twinsite_protocol::types::time::{Instant, TICK};
 use twinsite_protocol::wire::message::Channel;
 use twinsite_protocol::wire::message::{GroupMessage, Message, Opening};
@@ -129,6 +129,9 @@ impl Cluster {
         let is_due = (self.now.0 / (Instant(0) + TICK / 5).0).is_multiple_of(self.witness_period);
         let due = self.in_flight.iter_mut().filter(|((from, _), _)| *from != WITNESS || is_due);
         let due = due.filter(|((_, to), _)| Some(*to) != self.frozen.map(Peer::Node));
+        let is_at_b = |peer| site_of(peer) == Some(Site::B);
+        let due =
+            due.filter(|((from, to), _)| !self.is_site_b_cut_off || is_at_b(*from) == is_at_b(*to));
         let arrived = due.map(|(path, queue)| (*path, std::mem::take(queue)));
         for (path, mut queue) in arrived.collect::<Vec<_>>() {
             if let Some(late) = &mut self.late_from_witness

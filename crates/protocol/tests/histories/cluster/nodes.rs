@@ -75,7 +75,7 @@ impl Cluster {
     /// Restarts a node on its own disk, and gives it the layout.
     pub(crate) fn restart(&mut self, node: NodeId) {
         self.restart_on(node.peer(), self.disk(node.peer()));
-        self.tell(node, NodeInput::Layout(self.layout.clone()));
+        self.tell(node, NodeInput::Layout(self.layout.clone().into()));
     }
 
     pub(crate) fn restart_on(&mut self, node: Peer, disk: Disk) {
@@ -116,6 +116,11 @@ impl Cluster {
 
     pub(crate) fn rests(&self, node: NodeId) -> bool {
         self.now < self.hosts[node.0 as usize].node.rests_until()
+    }
+
+    /// Whether the node's metrics count its connection to `peer` as up.
+    pub(crate) fn reports_path(&self, node: NodeId, peer: NodeId) -> bool {
+        self.hosts[node.0 as usize].node.round_trip(peer.peer()).is_some()
     }
 
     pub(crate) fn journal_len(&self, node: NodeId) -> usize {

@@ -16,6 +16,10 @@ pub(super) struct Disk {
     pub(super) address: String,
     pub(super) uses_tls: bool,
     pub(super) usage: Usage,
+    /// That of the guest's disk to which it belongs, such as `vda`.
+    pub(super) target: Option<String>,
+    /// QEMU's name for the connection, if the guest runs and writes the whole export with no format in between.
+    pub(super) raw_node: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +44,8 @@ pub(super) struct Domain {
     /// All that it opens by NBD, in the order of the XML: disks, what lies beneath their overlays, and its
     /// firmware's variables. Those with a name that no gateway serves are left out.
     pub(super) disks: Vec<Disk>,
+    /// Whether it writes any disk beside other guests, on whatever storage.
+    pub(super) shares_a_disk: bool,
 }
 
 const NAMESPACE: &str = "urn:twinsite";
@@ -59,7 +65,12 @@ impl Domain {
             uuid: text("uuid"),
             uuid_of_emulator: emulator.and(text("hwuuid").or(text("uuid"))),
             is_post_copy: metadata.any(|it| it.has_tag_name((NAMESPACE, "post-copy"))),
-            disks: parts.flat_map(|it| it.descendants()).filter_map(disk).collect(),
+            disks: parts.clone().flat_map(|it| it.descendants()).filter_map(disk).collect(),
+            shares_a_disk: parts.flat_map(|it| it.children()).any(|it| {
+                it.has_tag_name("disk")
+                    && child(it, "shareable").is_some()
+                    && child(it, "readonly").is_none()
+            }),
         })
     }
 }
@@ -85,7 +96,18 @@ fn disk(source: Node) -> Option<Disk> {
         address: address(child(source, "host")?)?,
         uses_tls: source.attribute("tls") == Some("yes"),
         usage,
+        target: within("disk").and_then(|it| child(it, "target")?.attribute("dev")).map(Into::into),
+        raw_node: raw_node(source).filter(|_| usage != Usage::Read),
     })
+}
+
+fn raw_node(source: Node) -> Option<String> {
+    let disk = source.parent().filter(|it| it.has_tag_name("disk"))?;
+    let is_raw = child(disk, "driver")?.attribute("type") == Some("raw");
+    let is_whole =
+        !disk.descendants().any(|it| ["encryption", "slices"].contains(&it.tag_name().name()));
+    let node = format!("libvirt-{}-storage", source.attribute("index")?.parse::<u32>().ok()?);
+    (is_raw && is_whole).then_some(node)
 }
 
 fn address(host: Node) -> Option<String> {

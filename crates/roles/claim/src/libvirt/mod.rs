@@ -6,19 +6,26 @@
 
 mod domain;
 mod ending;
+mod gateways;
+pub mod keeper;
 mod mark;
+mod notes;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use twinsite_api::{Announcement, ExportName, GuestEnding, GuestStep};
 use twinsite_nbd::Terms;
-use twinsite_nbd_client::{Claimed, Gateway, NeedsTls};
+use twinsite_nbd_client::Claimed;
 use twinsite_settings::DEFAULT_SOCKET;
 
 use self::domain::{Disk, Domain, Usage};
+use self::gateways::{Dialler, resolved};
+use self::notes::Note;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -26,9 +33,11 @@ pub struct Args {
     /// may be repeated. Disks at other addresses are left alone, unless their names carry grants.
     #[arg(long, value_name = "ADDRESS", default_value = DEFAULT_SOCKET)]
     gateway: Vec<String>,
-    /// This host's certificates, for disks that use TLS.
-    #[arg(long, value_name = "DIR", default_value = "/etc/pki/libvirt-nbd")]
-    certificates: PathBuf,
+    #[command(flatten)]
+    dialler: Dialler,
+    /// How long a start waits for its volumes to serve. One that libvirt makes at boot is put off instead.
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    wait: Duration,
     /// The folder of libvirt's logs of guests, which say whether a guest was saved.
     #[arg(long, value_name = "DIR", default_value = "/var/log/libvirt/qemu")]
     logs: PathBuf,
@@ -67,11 +76,6 @@ struct Guest<'a> {
     sockets: BTreeMap<PathBuf, &'a str>,
 }
 
-/// /var/run is /run, for example.
-fn resolved(socket: &str) -> PathBuf {
-    Path::new(socket).canonicalize().unwrap_or_else(|_| socket.into())
-}
-
 fn plain_name(disk: &Disk) -> ExportName {
     ExportName { grant: None, ..disk.export.clone() }
 }
@@ -84,14 +88,21 @@ impl<'a> Guest<'a> {
     }
 
     fn prepare(&self) -> anyhow::Result<()> {
+        self.await_turn()?;
         let ending = ending::of_last_run(&self.log());
         self.announce(GuestStep::Prepare, ending, &self.domain.mark.follows).map(drop)
     }
 
+    /// libvirt kills the guest if this fails, so only a guest that cannot have its disks makes it do so.
     fn started(&self) -> anyhow::Result<()> {
-        let grants = self.announce(GuestStep::Started, None, &[])?;
+        let announce = || self.announce(GuestStep::Started, None, &[]);
+        let grants = announce().or_else(|_| self.await_gateways().and_then(|()| announce()))?;
+        [Note::Due, Note::Suspended].iter().for_each(|it| it.clear(&self.args.guest));
         let id = self.domain.id.as_deref().filter(|_| !grants.is_empty());
-        id.map_or(Ok(()), |id| mark::set_later(id, &grants))
+        if let Some(Err(error)) = id.map(|id| mark::set_later(id, &grants)) {
+            tracing::warn!("guest {} has no mark: {error:#}", self.args.guest);
+        }
+        Ok(())
     }
 
     /// The grants under which the guest's memory has run. A disk may have been plugged in by a claimed name.
@@ -117,6 +128,7 @@ impl<'a> Guest<'a> {
 
     /// The gateway ignores a grant that is left in a name, but a release that it may go back to does not.
     fn restore(&self) -> anyhow::Result<()> {
+        self.await_turn()?;
         self.announce(GuestStep::Restore, ending::of_last_run(&self.log()), &self.former_grants())?;
         let is_stale = |disk: &Disk| self.is_local(disk) && disk.export.grant.is_some();
         if self.domain.mark.place.is_some() || self.domain.disks.iter().any(is_stale) {
@@ -166,12 +178,8 @@ impl<'a> Guest<'a> {
         mark: &[String],
     ) -> anyhow::Result<Vec<String>> {
         let mut grants = Vec::new();
-        for (path, socket) in &self.sockets {
-            let disks = self.domain.disks.iter().filter(|it| resolved(&it.address) == *path);
-            let names = |usages: &[Usage]| {
-                let those = disks.clone().filter(|it| usages.contains(&it.usage));
-                those.map(|it| it.export.to_string()).collect()
-            };
+        for socket in self.sockets.values() {
+            let names = |usages| self.domain.exports_at(socket, usages);
             let announcement = Announcement {
                 guest: Announcement::guest_at(&self.args.guest, socket),
                 uuid: self.domain.uuid_of_emulator.clone(),
@@ -185,8 +193,8 @@ impl<'a> Guest<'a> {
                 ending,
                 mark: mark.to_vec(),
             };
-            let uses_tls = disks.clone().any(|it| it.uses_tls);
-            let told = self.call(socket, uses_tls, |it| it.announce(&announcement));
+            let uses_tls = self.domain.disks_at(socket).any(|it| it.uses_tls);
+            let told = self.args.dialler.call(socket, uses_tls, |it| it.announce(&announcement));
             if announcement.needs_gateway() {
                 grants.extend(told?.mark);
             }
@@ -198,22 +206,15 @@ impl<'a> Guest<'a> {
     fn claim_handover(&self, disk: &Disk) -> anyhow::Result<ExportName> {
         let terms =
             Terms { is_handover: true, is_post_copy: self.domain.is_post_copy, locks: true };
-        Ok(match self.call(&disk.address, disk.uses_tls, |it| it.claim(&disk.export, terms))? {
-            Claimed::Granted(export) => export,
-            Claimed::Shared(_) => plain_name(disk),
-        })
-    }
-
-    /// A disk also uses TLS if that is libvirt's default, which the XML does not show.
-    fn call<T>(
-        &self,
-        address: &str,
-        uses_tls: bool,
-        ask: impl Fn(Gateway) -> anyhow::Result<T>,
-    ) -> anyhow::Result<T> {
-        let ask = |tls: bool| {
-            ask(Gateway { address, certificates: tls.then_some(&*self.args.certificates) })
-        };
-        ask(uses_tls).or_else(|error| if error.is::<NeedsTls>() { ask(true) } else { Err(error) })
+        Ok(
+            match self
+                .args
+                .dialler
+                .call(&disk.address, disk.uses_tls, |it| it.claim(&disk.export, terms))?
+            {
+                Claimed::Granted(export) => export,
+                Claimed::Shared(_) => plain_name(disk),
+            },
+        )
     }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::mem::take;
 use std::ops::Range;
+use std::panic::resume_unwind;
 
 use anyhow::{Context, Result};
 use twinsite_nbd_client::Export;
@@ -26,17 +28,23 @@ impl fmt::Display for Unread {
 
 pub(super) struct Copier<F> {
     source: Export,
-    writer: Writer,
-    cipher: Cipher,
-    base: Option<Base>,
+    image: Image<F>,
     /// Reads that have not been sent. Each is of whole clusters, but for the volume's last.
     queue: Vec<Range<u64>>,
     queued_to: u64,
+    /// The last reads' data, which goes to the image while the next are under way.
+    fetched: Vec<(u64, Vec<u8>)>,
+}
+
+struct Image<F> {
+    writer: Writer,
+    cipher: Cipher,
+    base: Option<Base>,
     read_bytes: u64,
     on_progress: F,
 }
 
-impl<F: FnMut(&Writer) -> Result<()>> Copier<F> {
+impl<F: FnMut(&mut Writer) -> Result<()>> Copier<F> {
     /// Without a `base` it makes a whole copy.
     pub(super) fn new(
         source: Export,
@@ -47,26 +55,18 @@ impl<F: FnMut(&Writer) -> Result<()>> Copier<F> {
     ) -> Self {
         let base = base.map(|export| Base { export, runs: VecDeque::new() });
         let queued_to = writer.extent.end;
-        Copier {
-            source,
-            writer,
-            cipher,
-            base,
-            queue: Vec::new(),
-            queued_to,
-            read_bytes: 0,
-            on_progress,
-        }
+        let image = Image { writer, cipher, base, read_bytes: 0, on_progress };
+        Copier { source, image, queue: Vec::new(), queued_to, fetched: Vec::new() }
     }
 
     /// Also returns how many bytes it has read.
     pub(super) fn finish(mut self) -> Result<(Writer, u64)> {
-        self.flush().map(|()| (self.writer, self.read_bytes))
+        self.flush().map(|()| (self.image.writer, self.image.read_bytes))
     }
 
     /// Only in a long run is it worth asking where the holes are.
     pub(super) fn copy(&mut self, mut run: Range<u64>) -> Result<()> {
-        let cluster = self.writer.extent.cluster();
+        let cluster = self.image.writer.extent.cluster();
         while run.end - run.start > REQUEST_BYTES {
             for (part, is_zeros) in self.source.map(run.clone())? {
                 let zeros = part.start.next_multiple_of(cluster)..part.end / cluster * cluster;
@@ -83,12 +83,48 @@ impl<F: FnMut(&Writer) -> Result<()>> Copier<F> {
 
     fn zero(&mut self, bytes: Range<u64>) -> Result<()> {
         self.queued_to = bytes.end;
-        if self.base.is_some() {
+        if self.image.base.is_some() {
             self.flush()?;
         }
-        self.hide(bytes)
+        self.image.hide(bytes)
     }
 
+    /// Leaves out the clusters that have been dealt with.
+    fn read(&mut self, bytes: Range<u64>) -> Result<()> {
+        let cluster = self.image.writer.extent.cluster();
+        self.queued_to = self.queued_to.max(bytes.start / cluster * cluster);
+        while self.queued_to < bytes.end {
+            let start = self.queued_to;
+            self.queued_to = bytes.end.min(start + REQUEST_BYTES).next_multiple_of(cluster);
+            self.queue.push(start..self.queued_to.min(self.source.size));
+            if self.queue.len() == REQUESTS {
+                self.advance()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self) -> Result<()> {
+        let (queue, fetched) = (take(&mut self.queue), take(&mut self.fetched));
+        let (added, read) = std::thread::scope(|scope| {
+            let reader = scope.spawn(|| self.source.read(&queue));
+            (self.image.add(fetched), reader.join().unwrap_or_else(|it| resume_unwind(it)))
+        });
+        added?;
+        let read = read.with_context(|| Unread(queue.clone()))?;
+        self.fetched = queue.iter().map(|it| it.start).zip(read).collect();
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        if !self.queue.is_empty() {
+            self.advance()?;
+        }
+        self.image.add(take(&mut self.fetched))
+    }
+}
+
+impl<F: FnMut(&mut Writer) -> Result<()>> Image<F> {
     /// Makes whole clusters read as zeros, where the base does not.
     fn hide(&mut self, mut bytes: Range<u64>) -> Result<()> {
         let cluster = self.writer.extent.cluster();
@@ -102,37 +138,20 @@ impl<F: FnMut(&Writer) -> Result<()>> Copier<F> {
         Ok(())
     }
 
-    /// Leaves out the clusters that have been dealt with.
-    fn read(&mut self, bytes: Range<u64>) -> Result<()> {
-        let cluster = self.writer.extent.cluster();
-        self.queued_to = self.queued_to.max(bytes.start / cluster * cluster);
-        while self.queued_to < bytes.end {
-            let start = self.queued_to;
-            self.queued_to = bytes.end.min(start + REQUEST_BYTES).next_multiple_of(cluster);
-            self.queue.push(start..self.queued_to.min(self.source.size));
-            if self.queue.len() == REQUESTS {
-                self.flush()?;
-            }
-        }
-        Ok(())
-    }
-
-    fn flush(&mut self) -> Result<()> {
-        let (queue, cluster) =
-            (std::mem::take(&mut self.queue), self.writer.extent.cluster() as usize);
-        let read = self.source.read(&queue).with_context(|| Unread(queue.clone()))?;
-        for (mut data, bytes) in read.into_iter().zip(queue) {
+    fn add(&mut self, pieces: Vec<(u64, Vec<u8>)>) -> Result<()> {
+        let cluster = self.writer.extent.cluster() as usize;
+        for (start, mut data) in pieces {
             self.read_bytes += data.len() as u64;
             data.resize(data.len().next_multiple_of(cluster), 0);
-            self.cipher.apply(bytes.start, &mut data);
-            for (offset, data) in bytes.step_by(cluster).zip(data.chunks(cluster)) {
+            self.cipher.apply(start, &mut data);
+            for (offset, data) in (start..).step_by(cluster).zip(data.chunks(cluster)) {
                 match data.iter().any(|byte| *byte != 0) {
                     true => self.writer.add(offset, Some(data))?,
                     false => self.hide(offset..offset + cluster as u64)?,
                 }
             }
         }
-        (self.on_progress)(&self.writer)
+        (self.on_progress)(&mut self.writer)
     }
 }
 

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use twinsite_api::Name;
+use twinsite_api::admin::GroupView;
+use twinsite_api::words::some_of;
 use twinsite_cipher::{BlockKey, Entropy, Envelope, Key, KeyId, MasterKeys, Xts};
 use twinsite_extents::{create_private_folder, sync_folder};
 use twinsite_identity::secret;
@@ -42,14 +44,20 @@ pub(super) struct Cipher(Option<Xts>);
 
 impl Choice {
     /// Opens a folder's key, or gives one to a new folder that is to have one. The folder is not saved.
-    pub(super) fn apply(&self, folder: &mut Folder, is_source_encrypted: bool) -> Result<DataKey> {
+    pub(super) fn apply(&self, folder: &mut Folder, source: &GroupView) -> Result<DataKey> {
         let name = folder.path.display().to_string();
         if folder.sealed_key.is_some() {
             ensure!(!self.plain, "{name} is encrypted; begin a new folder for a plain backup");
             return self.key.open(folder);
         }
         folder.is_plain_by_choice |= self.plain;
-        if self.key.key_file.is_none() && (folder.is_plain_by_choice || !is_source_encrypted) {
+        if self.key.key_file.is_none() && (folder.is_plain_by_choice || !source.encrypted) {
+            let unknown = &source.encryption_unknown_at;
+            ensure!(
+                unknown.is_empty() || folder.is_plain_by_choice || !folder.points.is_empty(),
+                "the manager does not know whether {} encrypts; wait until it is heard, or give --key-file or --plain",
+                some_of(unknown.iter().map(String::as_str))
+            );
             return Ok(DataKey(None));
         }
         ensure!(

@@ -106,7 +106,7 @@ pub(super) fn run(
         folder::verify_data(path, *extent).context("nothing has been restored")?;
         bar.inc(extent.file_bytes);
     }
-    let mut written_bytes = 0;
+    let mut filled = Vec::new();
     for (name, draft, image, chain) in &plan {
         bar.set_message(format!("Restoring {name}"));
         let is_resumed = existing.iter().any(|it| it.name == *draft);
@@ -118,17 +118,15 @@ pub(super) fn run(
             })
         };
         let draft_volume = Draft { name: draft, group, size_bytes, access: image.access };
-        written_bytes +=
-            draft_volume.fill(client, gateway, is_resumed, feed).with_context(|| {
-                format!(
-                    "volume {name} is incomplete, and is called {draft} (run this again to go on)"
-                )
-            })?;
+        filled.push(draft_volume.fill(client, gateway, is_resumed, feed).with_context(|| {
+            format!("volume {name} is incomplete, and is called {draft} (run this again to go on)")
+        })?);
     }
     // A rollback or a promotion may have taken back what was written.
-    for (name, draft, _, chain) in &plan {
+    for ((name, draft, ..), filled) in plan.iter().zip(&filled) {
         bar.set_message(format!("Reading {name} back"));
-        let is_whole = gateway.open(draft.as_str()).and_then(|volume| holds(volume, chain));
+        let is_whole =
+            gateway.open(draft.as_str()).and_then(Digest::of).map(|it| it == filled.digest);
         ensure!(
             is_whole
                 .with_context(|| format!("cannot read {draft} back (run this again to go on)"))?,
@@ -139,6 +137,7 @@ pub(super) fn run(
         let (size_bytes, access) = (image.extent.size_bytes, image.access);
         Draft { name: draft, group, size_bytes, access }.publish(client, name)?;
     }
+    let written_bytes = filled.iter().map(|it| it.written_bytes).sum();
     Ok(Restored { point: number, restored, written_bytes })
 }
 

@@ -44,9 +44,9 @@ pub(super) fn run(
 ) -> Result<Updated> {
     let (snapshots, volumes) = (client.snapshots(Some(&group))?, served_volumes(client, &group)?);
     gateway.reach()?;
-    let is_source_encrypted = client.group(&group)?.encrypted;
+    let source = client.group(&group)?;
     let (mut folder, _lock) = locks::to_change(path, &group)?;
-    let mut key = encryption.apply(&mut folder, is_source_encrypted)?;
+    let key = encryption.apply(&mut folder, &source)?;
     let can_go_on = |point: &Point| {
         snapshots.iter().any(|it| it.name == point.snapshot && it.state == SnapshotState::Ready)
             && volumes.iter().filter(|it| point.has(it)).count() == point.volumes.len()
@@ -61,13 +61,6 @@ pub(super) fn run(
         drop_unsound(&mut folder)?;
     } else {
         begin(client, gateway, &mut folder, &volumes)?;
-        // A manager that has just started may have heard no node until they took the snapshot.
-        if !folder.is_encrypted() && client.group(&group)?.encrypted {
-            let empty = folder.unfinished.take();
-            key = encryption.apply(&mut folder, true)?;
-            folder.unfinished = empty;
-            folder.save()?;
-        }
     }
     let point = folder.unfinished.clone().expect("it has been begun");
     bar.set_length(point.volumes.values().map(|image| image.extent.size_bytes).sum());
@@ -230,7 +223,7 @@ fn copy(
     }
     let (began, size, mut at) = (bar.position(), source.size, image.extent.end);
     let mut saved = image.extent.file_bytes;
-    let on_progress = |writer: &Writer| {
+    let on_progress = |writer: &mut Writer| {
         bar.set_position(began + writer.extent.end);
         if writer.extent.file_bytes - saved >= SAVE_BYTES {
             saved = writer.extent.file_bytes;

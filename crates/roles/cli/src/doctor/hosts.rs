@@ -20,6 +20,10 @@ pub(super) fn service(status: &Status) -> Finding {
     } else if !status.full_nodes.is_empty() {
         let names = some_of(status.full_nodes.iter().map(String::as_str));
         Failed.because(format!("Writes are refused for lack of space on {names}."))
+    } else if !status.guests.is_empty() {
+        Warning.because(
+            "Some guests are paused, fenced or yet to start. `twinsite guests` lists them.",
+        )
     } else {
         Ok.because("No gateway fails requests for a group that serves at both sites.")
     }

@@ -1,10 +1,12 @@
 //! `twinsite group`.
 
 mod diverged;
+mod fence;
 mod options;
 mod promote;
 mod promote_many;
 mod rollback;
+mod served;
 mod show;
 mod switchover;
 mod verify;
@@ -27,7 +29,7 @@ use self::options::ReadsOption;
 use crate::confirm::Confirmation;
 use crate::output::{Format, sites, table};
 use crate::selection::Selection;
-use crate::{hosts, limit, resync, size};
+use crate::{hosts, labels, limit, resync, size};
 
 pub(crate) const NO_GROUPS: &str = "No groups. Make one with `twinsite group create G`.";
 
@@ -56,7 +58,11 @@ enum Command {
         /// Only those in this state. May be repeated.
         #[arg(long, value_parser = state_parser())]
         state: Vec<GroupState>,
+        #[command(flatten)]
+        filter: labels::Filter,
     },
+    /// Set or remove labels, which say what a group is for.
+    Label(labels::Change),
     /// Show a group, why it is in its state, and what to do about it.
     Show { name: Name },
     /// Change some groups.
@@ -100,6 +106,17 @@ enum Command {
         #[command(flatten)]
         confirmation: Confirmation,
     },
+    /// Shut one host out of every volume of some groups. It returns once no write of that host can land.
+    Fence {
+        #[command(flatten)]
+        args: fence::Args,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Attach every volume of some groups to one host. The clients that it had before a fence stay fenced.
+    Unfence(fence::Args),
+    /// Say whether some groups are served on this machine, or only at the other site.
+    Served(served::Args),
     /// Delete a group that has no volumes, or of which no node holds any data.
     Delete {
         name: Name,
@@ -148,7 +165,11 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 format!("Created group {} on {}.", group.name, nodes(group))
             })
         }
-        Command::List { state } => list(client, &state, format),
+        Command::List { state, filter } => list(client, &state, &filter, format),
+        Command::Label(change) => format
+            .print(&client.label_group(&change.name, &change.request())?, |it| {
+                labels::show(&it.labels)
+            }),
         Command::Show { name } => show::run(client, &name, format),
         Command::Set { selection, prefer, copies_per_site, priority, scrub_period, reads } => {
             let scrub_period_seconds = scrub_period.map(|period| period.as_secs());
@@ -171,6 +192,9 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         Command::Detach { attachment, confirmation } => {
             attachment.end(client, confirmation, format)
         }
+        Command::Fence { args, confirmation } => args.fence(client, confirmation, format),
+        Command::Unfence(args) => args.unfence(client, format),
+        Command::Served(args) => args.run(client, format),
         Command::Diverged(args) => diverged::run(client, args, format),
         Command::Delete { name, confirmation } => delete(client, &name, confirmation, format),
         Command::Switchover { selection, site } => {
@@ -183,9 +207,19 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
     }
 }
 
-fn list(client: &Client, states: &[GroupState], format: Format) -> anyhow::Result<()> {
+fn list(
+    client: &Client,
+    states: &[GroupState],
+    filter: &labels::Filter,
+    format: Format,
+) -> anyhow::Result<()> {
     let mut groups = client.status()?.groups;
-    let none = if groups.is_empty() { NO_GROUPS } else { "No group is in that state." };
+    let none = if groups.is_empty() {
+        NO_GROUPS
+    } else {
+        "No group is in that state, or has those labels."
+    };
+    groups.retain(|group| filter.admits(&group.labels));
     groups.retain(|group| states.is_empty() || states.contains(&group.state));
     format.print(&json!({"groups": groups}), |_| {
         if groups.is_empty() { none.to_owned() } else { rows(&groups) }

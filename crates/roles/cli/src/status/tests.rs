@@ -16,6 +16,7 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         heard_by_witness: matches!(conditions[site.index()], Serving | Waiting),
         missing: false,
         too_slow: false,
+        is_new: false,
         leaving: false,
         repaired_bytes: 0,
         possible_loss: false,
@@ -61,6 +62,9 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         prefer_auto: false,
         written_elsewhere: false,
         encrypted: false,
+        encryption_unknown_at: Vec::new(),
+        fenced_hosts: Vec::new(),
+        labels: Default::default(),
         options: Default::default(),
         volumes: 1,
         size_bytes: 1 << 30,
@@ -126,6 +130,14 @@ fn it_fits_any_screen_however_much_is_wrong_and_the_worst_comes_first() {
         assert!(rows < 24 || screen.contains("1. Bring back a-node-49"), "{screen}");
         assert!(rows < 50 || screen.contains("NOTES\ngroup-9999"), "{screen}");
     }
+}
+
+#[test]
+fn promotion_is_not_suggested_for_a_site_that_has_never_been_in_sync() {
+    let mut lost = group(0, Unavailable, [Silent, Behind]);
+    lost.copies[1].is_new = true;
+    let advice = deployment([lost]).summary.advice;
+    assert!(advice.len() == 1 && advice[0].contains("nothing to promote"), "{advice:?}");
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
+use twinsite_api::TroubledGuest;
 use twinsite_api::sync::{
     self, Changed, Contact, Directory, GatewayStatus, Introducer, Listing, SyncThread, Vouchers,
 };
@@ -32,6 +33,9 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const VOUCHER_TIMEOUT: Duration = Duration::from_secs(2);
 static VOUCHER_THREADS: Semaphore = Semaphore::const_new(16);
 
+/// For so long after its last word, what the keeper has said of guests is reported. It may be waiting for libvirt.
+const GUESTS_VALID_FOR: Duration = Duration::from_secs(120);
+
 /// Blocks until the manager has answered.
 pub(super) type Vouch = Arc<dyn Fn(VolumeAddress) -> Option<Voucher> + Send + Sync>;
 
@@ -48,6 +52,8 @@ pub(super) struct Volumes {
     /// The volume of each connection, which the thread reports to the manager.
     open: Arc<Mutex<HashMap<ConnectionId, VolumeId>>>,
     latencies: Arc<Mutex<Latencies>>,
+    /// What the keeper of this machine's guests has last said, and when.
+    pub(super) guests: watch::Sender<(Instant, Vec<TroubledGuest>)>,
 }
 
 impl Volumes {
@@ -83,7 +89,11 @@ impl Volumes {
             let open = reported.open().values().copied().collect();
             let latencies = reported.latencies().collect(std::time::Instant::now());
             let nvme = nvme.filter(|_| in_force.get() >= Version::TAGGED);
-            Some(GatewayStatus { open, latencies, has_socket, serves_unattached, nvme })
+            let (heard, mut guests) = reported.guests.borrow().clone();
+            if heard.elapsed() > GUESTS_VALID_FOR || in_force.get() < Version::TAGGED {
+                guests.clear();
+            }
+            Some(GatewayStatus { open, latencies, has_socket, serves_unattached, nvme, guests })
         };
         let (write_limit, site) = (volumes.write_limit.clone(), settings.site);
         let limit = move |limits: [_; 2]| _ = write_limit.send_replace(limits[site.index()]);
@@ -102,6 +112,7 @@ impl Volumes {
             write_limit: watch::Sender::new(None),
             open: Arc::default(),
             latencies: Arc::default(),
+            guests: watch::Sender::new((Instant::now(), Vec::new())),
         }
     }
 
@@ -111,6 +122,13 @@ impl Volumes {
 
     pub(super) fn latencies(&self) -> MutexGuard<'_, Latencies> {
         self.latencies.lock().expect("no thread panics with the lock")
+    }
+
+    /// A view of the directory that counts as changed.
+    pub(super) fn unseen(&self) -> watch::Receiver<Directory> {
+        let mut directory = self.directory.clone();
+        directory.mark_changed();
+        directory
     }
 
     pub(super) fn current(&self) -> watch::Ref<'_, Directory> {
@@ -208,6 +226,7 @@ pub(super) mod tests {
                     logged_name: None,
                     namespace: None,
                     admissions: [].into(),
+                    pass: None,
                 },
             )
         };

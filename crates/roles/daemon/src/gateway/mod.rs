@@ -207,6 +207,7 @@ async fn serve(
         owners,
         lanes,
         in_force,
+        site: setup.settings.site,
     });
     spawn_local(reception.clone().report_departures());
     if let Some(socket) = nvme {

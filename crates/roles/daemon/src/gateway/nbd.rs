@@ -1,21 +1,23 @@
 //! The front end for NBD, which connects the NBD server's table of one lane to the backend.
 
-use std::collections::HashMap;
 use std::task::Context;
+use std::time::Duration;
 
 use tokio::time;
 use twinsite_nbd::{self as nbd, Budgets, Key, RequestInfo, Table, Ticket};
 use twinsite_protocol::gateway::{CheckId, ConnectionId, Demand, Proof};
+use twinsite_protocol::types::deadlines::ADMISSION_DEADLINE;
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::snapshot::Bitmaps;
 use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::util::tables::UnorderedMap;
 
 use super::backend::{Client, FrontEnd, Handle, Intake, Notice};
 use super::translate;
 
 pub(super) struct Nbd {
     table: Table<Export>,
-    keys: HashMap<ConnectionId, Key>,
+    keys: UnorderedMap<ConnectionId, Key>,
 }
 
 struct Export {
@@ -26,7 +28,11 @@ struct Export {
 
 impl Nbd {
     pub(super) fn new(budgets: Budgets) -> Nbd {
-        Nbd { table: Table::new(budgets), keys: HashMap::new() }
+        Nbd { table: Table::new(budgets), keys: UnorderedMap::default() }
+    }
+
+    pub(super) fn close_if_idle(&mut self, id: ConnectionId) {
+        self.keys.get(&id).into_iter().for_each(|key| self.table.close_if_idle(*key));
     }
 
     #[cfg(test)]
@@ -69,10 +75,12 @@ impl FrontEnd for Nbd {
                     Proof::Fresh => nbd::Proof::Fresh,
                     Proof::Immediate => nbd::Proof::Immediate,
                     Proof::Recent => nbd::Proof::Recent,
+                    Proof::Echo => unreachable!("no registered host speaks NBD"),
                 };
                 self.table.check(key, check, proof);
             }
             Notice::DropCheck(CheckId(check)) => self.table.drop_check(key, check),
+            Notice::Lapsed => unreachable!("only a registered host is told so"),
         }
     }
 
@@ -96,7 +104,7 @@ impl FrontEnd for Nbd {
 /// Passes the table's calls on.
 struct Events<'a, 'b> {
     intake: &'a mut Intake<'b, Nbd>,
-    keys: &'a mut HashMap<ConnectionId, Key>,
+    keys: &'a mut UnorderedMap<ConnectionId, Key>,
     /// When the poll began, by the table's clock. It was read after the state machine's.
     began: time::Instant,
 }
@@ -131,6 +139,10 @@ impl nbd::Backend for Events<'_, '_> {
 
     fn is_overdue(&self, export: &Export, info: RequestInfo) -> bool {
         self.intake.is_overdue(&export.handle, self.demand(info))
+    }
+
+    fn deadline(&self) -> Duration {
+        ADMISSION_DEADLINE
     }
 
     fn refused(&mut self, info: RequestInfo) {

@@ -83,7 +83,13 @@ pub(super) fn reason(failure: Failure) -> &'static str {
             "this write may have been applied before its connection broke, and another writer has \
              overwritten it since"
         }
-        Failure::Late(_) | Failure::Bounced => "the host must send this again",
+        Failure::Late(_) | Failure::Unsettled(_) | Failure::Bounced => {
+            "the host must send this again"
+        }
+        Failure::OutOfScope => {
+            "the nodes do not let this gateway reach the volume; attach it to the gateway, or run \
+             `twinsite credential allow` for the gateway"
+        }
         Failure::SiteHeld => "the host's site is held until `twinsite group resume`",
         Failure::BadReservation => {
             "the change of reservations names a key or a kind that it must not"

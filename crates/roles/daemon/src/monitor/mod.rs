@@ -44,8 +44,9 @@ pub(crate) struct Monitor {
     metrics_cell: MetricsCell,
     /// When the current turn began.
     now: Instant,
-    /// Each node's site, from the settings or, for nodes added since, from their certificates.
-    sites: HashMap<NodeId, Site>,
+    /// Each node's site, from the settings or, for nodes added since, from the certificates that any lane
+    /// has seen. It is locked only while `samples` is.
+    sites: Arc<Mutex<HashMap<NodeId, Site>>>,
     /// Since when a node whose site is unknown has been dialled.
     unknown_since: Option<Instant>,
     /// For each turn whose records are not yet durable, its last record and its start time.
@@ -60,9 +61,13 @@ impl Monitor {
         metrics: Option<SocketAddr>,
     ) -> std::io::Result<Monitor> {
         let monitor = Monitor {
-            vitals: ProcessMetrics { site: role.site(), ..ProcessMetrics::default() },
+            vitals: ProcessMetrics {
+                site: role.site(),
+                scraped_at: metrics.map(|it| it.to_string()),
+                ..ProcessMetrics::default()
+            },
             me: role.peer(),
-            sites: nodes.iter().map(|node| (node.id, node.site)).collect(),
+            sites: Arc::new(Mutex::new(nodes.iter().map(|node| (node.id, node.site)).collect())),
             ..Monitor::default()
         };
         if let Some(address) = metrics {
@@ -149,22 +154,29 @@ impl Monitor {
         took
     }
 
+    /// `certified` is given while the node is connected.
+    fn site_of(&self, node: NodeId, certified: Option<Site>) -> Option<Site> {
+        let mut sites = self.sites.lock().expect("nothing panics while it is held");
+        sites.extend(certified.map(|site| (node, site)));
+        sites.get(&node).copied()
+    }
+
     fn survey(&mut self, machine: &impl Machine, network: &mut Network<Message>) -> Sample {
-        let (places, mut peers) = (places(&mut self.vitals), <[Vec<_>; 3]>::default());
+        let mut peers = <[Vec<_>; 3]>::default();
         let mut dials_unknown = false;
         network.survey(|peer, site, sent_bytes| {
             let place = match peer.process() {
                 process if Some(process) == self.me => None,
                 Peer::Node(node) => {
-                    self.sites.extend(site.map(|site| (node, site)));
-                    dials_unknown |= !self.sites.contains_key(&node);
-                    self.sites.get(&node).map(|site| site.index())
+                    let site = self.site_of(node, site);
+                    dials_unknown |= site.is_none();
+                    site.map(Site::index)
                 }
                 Peer::Witness(_) => Some(2),
                 Peer::Gateway(_) => None,
             };
             let Some(place) = place else { return };
-            places[place].sent_bytes += sent_bytes;
+            places(&mut self.vitals)[place].sent_bytes += sent_bytes;
             peers[place].push((peer, machine.round_trip(peer)));
         });
         self.unknown_since = dials_unknown.then(|| self.unknown_since.unwrap_or(self.now));
@@ -192,6 +204,15 @@ mod tests {
         let mut expected = Histogram::default();
         [900, 800].into_iter().for_each(|micros| expected.record(Duration::from_micros(micros)));
         assert_eq!(monitor.vitals.syncs, expected);
+    }
+
+    #[test]
+    fn a_node_that_one_lane_has_reached_is_unknown_to_no_other() {
+        let monitor = Monitor::default();
+        let [first, second] = [0, 1].map(|lane| monitor.for_lane(Lane(lane)));
+        assert_eq!(second.site_of(NodeId(7), None), None);
+        first.site_of(NodeId(7), Some(Site::B));
+        assert_eq!(second.site_of(NodeId(7), None), Some(Site::B));
     }
 
     #[test]

@@ -38,6 +38,8 @@ pub(super) struct Lanes {
     /// Those of the lanes that have not started.
     pub ports: vec::IntoIter<Port>,
     pub manager: Contact,
+    /// It counts as changed, so that each lane begins with what it has.
+    pub scopes: tokio::sync::watch::Receiver<twinsite_protocol::types::scope::Scopes>,
     pub monitor: Monitor,
     pub space: SpaceWatcher,
     pub handover: Handover,
@@ -90,6 +92,7 @@ impl Lanes {
             mailbox,
             shutdown: self.handover.add_lane(),
             version: LaneVersion::new(self.manager.in_force.clone()),
+            scopes: self.scopes.clone(),
             poster: Poster::new(self.board.clone(), lane),
         };
         let witnesses = settings.witnesses.iter().map(|witness| witness.id).collect();

@@ -40,6 +40,7 @@ use twinsite_net::{Compression, Environment, Network, Options, Port, Revocations
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput, Record};
 use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::ids::{Lsn, Peer};
+use twinsite_protocol::types::scope::Scopes;
 use twinsite_protocol::types::store::StoreOp;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::wire::message::Message;
@@ -98,12 +99,13 @@ async fn serve(
     // The monitor starts first so that it answers during recovery. Its error is reported later,
     // because "the folder is in use" explains a second process better than "the port is in use".
     let monitor = Monitor::start(credential.identity().role(), &settings.nodes, settings.metrics);
-    let (removals, revocations) = removals::load(&settings.dir, &credential)?;
+    let (removals, revocations, scopes) = removals::load_with_scopes(&settings.dir, &credential)?;
     let engines = Engines::new(keys);
     let (opener, for_recovery) = (engines.clone(), settings.clone());
     let storages = tokio::task::spawn_blocking(move || opener.recover(&for_recovery)).await??;
     own_folder.mark();
     let monitor = monitor?;
+    engines.keys().await_version(&settings.manager, &credential, &in_force).await?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let (space, (fail, mut failures)) = (Space::new(&settings), mpsc::channel(1));
     let mut lanes = Lanes {
@@ -111,6 +113,7 @@ async fn serve(
             .await?
             .into_iter(),
         manager: Contact { address, credential, metrics_cell, removals, in_force },
+        scopes,
         space: space.clone().watch()?,
         seed: rand::random(),
         main_runtime: tokio::runtime::Handle::current(),
@@ -184,6 +187,7 @@ struct NodeEnvironment {
     diverged_data: DivergedHandle,
     shutdown: Shutdown,
     version: version::LaneVersion,
+    scopes: tokio::sync::watch::Receiver<Scopes>,
     poster: lane_news::Poster,
     mailbox: Mailbox<NodeInput, orders::News>,
 }
@@ -232,6 +236,9 @@ impl Environment<Node> for NodeEnvironment {
         }
         self.monitor.vitals.disk_stalled = self.is_stalled || self.is_full;
         self.version.poll(inputs);
+        if self.scopes.has_changed().unwrap_or(false) {
+            inputs.push(NodeInput::Scopes(self.scopes.borrow_and_update().clone()));
+        }
         Ok(())
     }
 

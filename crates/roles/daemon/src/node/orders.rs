@@ -33,7 +33,7 @@ pub(super) fn follow_manager(lanes: Lanes, space: Space) -> SyncThread {
         let Lanes { running, engines, .. } = &mut *asked.lock().expect("a panic ends the process");
         let lanes = running.iter_mut().map(LaneHandle::status).collect::<Option<_>>()?;
         let may_name = in_force.get() >= Version::TAGGED;
-        let master_key = engines.keys().in_use().filter(|_| may_name).map(|id| id.0);
+        let master_key = engines.keys().in_use().map(|id| id.0);
         let disk = space.last_seen().map(|it| DiskUse {
             file_system: it.file_system.filter(|_| may_name),
             master_key,
@@ -62,7 +62,7 @@ impl LaneHandle {
     fn apply(&self, order: NodeOrder) {
         let LaneHandle { sender, diverged_data, .. } = self;
         match order {
-            NodeOrder::Layout(layout) => sender.order(NodeInput::Layout(layout)),
+            NodeOrder::Layout(layout) => sender.order(NodeInput::Layout(layout.into())),
             NodeOrder::DeleteGroup(group, volumes) => {
                 sender.order(NodeInput::DeleteGroup(group, volumes));
             }

@@ -26,6 +26,9 @@ const JOURNAL_PARTS: u64 = 32;
 /// The period of a node that writes nothing, and has room.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
 
+/// With so many bytes free, that is also the period of a node that writes. Nothing takes as much in that time.
+const AMPLE: u64 = 16 << 30;
+
 /// Staging leaves one part in this many of the file system to the groups that are in service.
 const IN_SERVICE_PARTS: u64 = 50;
 
@@ -151,8 +154,9 @@ impl Space {
                     Err(error) => tracing::warn!(%error, "cannot tell how much space is free"),
                 }
                 let has_room = told.lanes.iter().all(|lane| lane.room > Some(0));
+                let is_ample = told.lanes.iter().all(|lane| lane.room > Some(AMPLE));
                 twinsite_busy_poll::await_chore(
-                    PERIOD,
+                    if is_ample { IDLE_PERIOD } else { PERIOD },
                     if has_room { IDLE_PERIOD } else { PERIOD },
                 );
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
-use twinsite_api::admin::{GroupOptions, Preference, ResumeMode};
+use twinsite_api::admin::{GroupOptions, Labels, Preference, ResumeMode};
 use twinsite_api::sync::Admission;
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::fence::{
@@ -111,6 +111,12 @@ pub(crate) struct Group {
     /// The highest id of a namespace that any of its volumes has had.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub last_namespace: u32,
+    /// The hosts that `group fence` has shut out, until `group unfence`. No set of hosts passes them a
+    /// volume of this group, and a volume that the group gets starts out detached from them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub fenced_hosts: BTreeSet<Name>,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
 }
 
 fn is_zero(number: &u32) -> bool {
@@ -128,6 +134,9 @@ pub(crate) struct Volume {
     pub spec: VolumeSpec,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,
+    /// Those of the volume that it was cloned from. See [`crate::rules::lineage`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_origins: Vec<Origin>,
     /// The size in bytes that the shard is known to have committed.
     /// `None` until the volume's creation is committed.
     pub committed: Option<u64>,
@@ -177,6 +186,8 @@ pub(crate) struct Volume {
     /// For those of its `hosts` that are registered.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub admissions: BTreeMap<Name, Admission>,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
 }
 
 /// The record of a deleted group. Nodes are ordered to delete a group only if it has a tombstone,
@@ -247,6 +258,8 @@ impl Group {
             snapshots: Vec::new(),
             recovered_at: None,
             last_namespace: 0,
+            fenced_hosts: BTreeSet::new(),
+            labels: Labels::new(),
             priority: 0,
             reads: Reads::Checked,
             limit: IoLimit::default(),
@@ -431,6 +444,7 @@ impl Volume {
             name,
             name_is_given_up: false,
             origin: None,
+            earlier_origins: Vec::new(),
             spec,
             committed: None,
             created_in: 0,
@@ -440,6 +454,7 @@ impl Volume {
             ordered_deletion: None,
             namespace: None,
             admissions: BTreeMap::new(),
+            labels: Labels::new(),
             has_returned: false,
             unconfirmed: false,
             hosts: BTreeMap::new(),

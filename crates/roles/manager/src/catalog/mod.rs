@@ -86,6 +86,8 @@ pub(crate) enum Record {
     /// It stays once the host has been unregistered, so that no backup brings that back.
     Host(Name, Registration),
     Portals(Portals),
+    /// Whether each node encrypts its folder, as it last said.
+    Encrypts(BTreeMap<NodeId, bool>),
 }
 
 /// Why a group is disregarded.
@@ -115,6 +117,7 @@ pub(crate) enum Key {
     Maintenance,
     Host(Name),
     Portals,
+    Encrypts,
 }
 
 /// One change to the catalog.
@@ -143,6 +146,7 @@ impl Record {
             Record::HostSet(set) => Key::HostSet(set.name.clone()),
             Record::Host(name, _) => Key::Host(name.clone()),
             Record::Portals(_) => Key::Portals,
+            Record::Encrypts(_) => Key::Encrypts,
         }
     }
 }
@@ -163,6 +167,7 @@ impl std::fmt::Display for Key {
             Key::HostSet(name) => write!(f, "hosts/{name}"),
             Key::Host(name) => write!(f, "host/{name}"),
             Key::Portals => f.write_str("portals"),
+            Key::Encrypts => f.write_str("encrypts"),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::{NodeId, WitnessId};
+use twinsite_protocol::types::scope::Scopes;
 
 use crate::clock::{Counted, Reading};
 use crate::command::Unfinished;
@@ -25,6 +26,9 @@ pub(crate) struct Roster {
     /// The names whose certificates have been revoked.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub revoked: BTreeSet<String>,
+    /// What the gateways may reach.
+    #[serde(default, skip_serializing_if = "Scopes::is_empty")]
+    pub scopes: Scopes,
     /// The next manager records an event for each of these.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unfinished: BTreeSet<Unfinished>,

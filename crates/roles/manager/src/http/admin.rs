@@ -13,6 +13,7 @@ use twinsite_api::admin::*;
 use twinsite_protocol::util::codec;
 
 use super::auth::{Acting, Caller};
+use super::listing::page;
 use super::openapi::{described_routes, document};
 use super::strict::Strict;
 use super::unexpected;
@@ -22,8 +23,8 @@ use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
     adoption, bulk, commands, credentials, deletion, diverged, groups, host_sets, hosts, import,
-    inspect, limits, maintenance, nodes, recovery, registrations, restores, resync, schedules,
-    snapshots, traffic, upgrade, verify, volumes,
+    inspect, labels, limits, maintenance, nodes, recovery, registrations, repeats, restores,
+    resync, schedules, snapshots, traffic, upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -32,6 +33,7 @@ type Body<T> = Result<Strict<T>, Error>;
 type NamePath = Result<Path<Name>, PathRejection>;
 type TwoNamePath = Result<Path<(Name, Name)>, PathRejection>;
 type Filter = Result<Query<GroupFilter>, QueryRejection>;
+type Options<T> = Result<Query<T>, QueryRejection>;
 type Answer<T> = Result<Json<T>, Error>;
 
 pub(super) fn routes(manager: &Manager) -> Router<Manager> {
@@ -53,6 +55,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/commands/{command}/settle" settle (Operate, NoGroup): "Say what has become of a command, and make it void if it has not begun",
         get_with "/credentials" list_credentials (Look, Cluster): "List the certificates that the manager knows of, and the revoked names",
         delete_with "/credentials/{name}" revoke_credential (Administer, Cluster): "Refuse every certificate with this name, for good",
+        post_with "/credentials/{name}/allow" allow_gateway (Administer, Cluster): "Say what a gateway reaches beside the volumes that are attached to it",
         post_with "/credentials" issue_credential (Administer, Cluster): "Certify the key of an admin, an operator or a viewer",
         post_with "/wait/in-sync" wait_in_sync (Look, Sifted): "Wait until every copy of every group is current",
         get_with "/groups" list_groups (Look, Sifted): "List the groups",
@@ -65,6 +68,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/groups/{group}/verify" verified_so_far (Look, Path): "How far the latest comparison has got",
         post_with "/groups/{group}/verify" verify (Operate, Path): "Compare a group's copies, and repair damaged blocks",
         post_with "/groups/{group}/set" set_group (Operate, Path): "Change a group",
+        post_with "/groups/{group}/labels" label_group (Operate, Path): "Set or remove labels of a group",
         get_with "/groups/{group}/diverged" list_diverged (Look, Path): "List the diverged extents that a former survivor saved",
         delete_with "/groups/{group}/diverged" discard_diverged (Administer, Cluster): "Delete the diverged extents, if all have been exported",
         delete_with "/groups/{group}/diverged/all" discard_all_diverged (Administer, Cluster): "Delete the diverged extents, even those that no export has",
@@ -83,6 +87,8 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/losses" losses (Look, Sifted): "What a promotion would give up, for each group that does not serve",
         post_with "/bulk/promote" promote_groups (Administer, Cluster): "Promote many groups, and leave alone those that serve",
         post_with "/bulk/resume" resume_groups (Operate, Groups): "Let a held site's hosts back into many groups",
+        post_with "/bulk/fence" fence_host (Operate, Groups): "Shut a host out of every volume of some groups",
+        post_with "/bulk/unfence" unfence_host (Operate, Groups): "Attach every volume of some groups to a host",
         post_with "/bulk/switchover" switch_over (Operate, Groups): "Make a site the preferred one of many groups, if they are in sync",
         post_with "/bulk/set-groups" set_groups (Operate, Groups): "Change many groups",
         post_with "/bulk/set-volumes" set_volumes (Operate, Volumes): "Change who may write many volumes",
@@ -94,10 +100,11 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/host-sets/{set}" change_host_set (Operate, HostSet): "Change a set's hosts, or the groups that are attached to it",
         delete_with "/host-sets/{set}" delete_host_set (Operate, Cluster): "Delete a set that has no hosts or no groups",
         get_with "/hosts" list_hosts (Look, NoGroup): "List the hosts that are registered for NVMe/TCP",
-        post_with "/hosts/{host}" register_host (Administer, Cluster): "Register a host for NVMe/TCP, or change its registration",
-        delete_with "/hosts/{host}" unregister_host (Administer, Cluster): "Forget a registered host that has no volumes",
+        post_with "/hosts/{host}" register_host (Operate, OwnHost): "Register a host for NVMe/TCP, or change its registration",
+        delete_with "/hosts/{host}" unregister_host (Operate, OwnHost): "Forget a registered host that has no volumes",
         get_with "/hosts/{host}/access" host_access (Export, Cluster): "A registered host's secret, and the gateways that it is to use",
         get_with "/capacity" capacity (Look, Cluster): "The space of each site, node and group",
+        get_with "/room" room (Look, NoGroup): "How much the fuller site can hold, and how much of that is free",
         get_with "/nodes" list_nodes (Look, Cluster): "List the nodes",
         post_with "/nodes" add_node (Administer, Cluster): "Let a new node take copies",
         delete_with "/nodes/{node}" remove_node (Administer, Cluster): "Remove a node that is empty or lost, and refuse its credential",
@@ -119,6 +126,7 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/volumes/{volume}/grow" grow_volume (Operate, Path): "Make a volume larger",
         post_with "/volumes/{volume}/rename" rename_volume (Operate, Path): "Give a volume that is not open another name",
         post_with "/volumes/{volume}/set" set_volume (Operate, Path): "Change who may write a volume",
+        post_with "/volumes/{volume}/labels" label_volume (Operate, Path): "Set or remove labels of a volume",
         post_with "/volumes/{volume}/release" release (Operate, Path): "Take a volume, or one of its seats, from its holder",
         post_with "/volumes/{volume}/resume" resume_volume (Operate, Path): "Let members of a shared volume write again after a split that they lost",
         post_with "/volumes/{volume}/hosts/{host}" attach (Operate, Path): "Let a host use a volume",
@@ -174,6 +182,10 @@ async fn status(State(manager): State<Manager>, by: Operator) -> Json<Status> {
             state.wanted.volume(name).map_or(by.groups.is_none(), |it| by.reaches(&it.0.name))
         });
     }
+    status.guests.retain(|guest| {
+        let volume = guest.volume.as_ref().and_then(|name| state.wanted.volume(name).ok());
+        volume.map_or(by.groups.is_none(), |it| by.reaches(&it.0.name))
+    });
     Json(status)
 }
 
@@ -206,6 +218,14 @@ async fn revoke_credential(
     options: Result<Query<RevokeCredential>, QueryRejection>,
 ) -> Answer<Revocation> {
     credentials::revoke(manager, name?.0, options?.0).await.map(Json)
+}
+
+async fn allow_gateway(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<AllowGateway>,
+) -> Answer<GatewayScope> {
+    crate::ops::scopes::allow(manager, name?.0, body?.0).await.map(Json)
 }
 
 async fn issue_credential(
@@ -262,22 +282,37 @@ fn first<T>(limit: Option<usize>, mut all: Vec<T>) -> Json<Vec<T>> {
 async fn list_groups(
     State(manager): State<Manager>,
     by: Operator,
-    filter: Filter,
+    options: Options<Page>,
+    with: Options<WithLabel>,
 ) -> Answer<Vec<GroupView>> {
-    let GroupFilter { group, limit } = filter?.0;
-    let groups = match group {
-        Some(name) => vec![inspect::group(&manager.state(), &name)?],
+    let (options, label) = (options?.0, with?.0.label);
+    let mut groups = match &options.group {
+        Some(name) => vec![inspect::group(&manager.state(), name)?],
         None => inspect::status(&manager.state()).groups,
     };
-    Ok(first(limit, by.sift(groups, |it| &it.name)))
+    groups
+        .retain(|it| by.reaches(&it.name) && label.iter().all(|label| label.is_among(&it.labels)));
+    page(&options, groups, |it| (&it.name, None))
+}
+
+async fn label_group(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<SetLabels>,
+) -> Answer<GroupView> {
+    run_detached(labels::of_group(manager, name?.0, body?.0)).await
 }
 
 async fn group(State(manager): State<Manager>, name: NamePath) -> Answer<GroupView> {
     inspect::group(&manager.state(), &name?.0).map(Json)
 }
 
-async fn create_group(Acting(manager): Acting, body: Body<CreateGroup>) -> Answer<GroupView> {
-    run_detached(groups::create(manager, body?.0)).await
+async fn create_group(
+    Acting(manager): Acting,
+    repeat: Options<Repeat>,
+    body: Body<CreateGroup>,
+) -> Answer<GroupView> {
+    run_detached(repeats::group(manager, body?.0, repeat?.0)).await
 }
 
 async fn delete_group(Acting(manager): Acting, name: NamePath) -> Answer<()> {
@@ -327,18 +362,20 @@ async fn set_group(
 async fn list_snapshots(
     State(manager): State<Manager>,
     by: Operator,
-    filter: Filter,
+    options: Options<Page>,
 ) -> Answer<Vec<SnapshotView>> {
-    let GroupFilter { group, limit } = filter?.0;
-    Ok(first(limit, by.sift(snapshots::list(&manager.state(), group.as_ref())?, |it| &it.group)))
+    let options = options?.0;
+    let snapshots = snapshots::list(&manager.state(), options.group.as_ref())?;
+    page(&options, by.sift(snapshots, |it| &it.group), |it| (&it.group, Some(&it.name)))
 }
 
 async fn create_snapshot(
     Acting(manager): Acting,
     group: NamePath,
+    repeat: Options<Repeat>,
     body: Body<CreateSnapshot>,
 ) -> Answer<SnapshotView> {
-    run_detached(snapshots::create(manager, group?.0, body?.0)).await
+    run_detached(repeats::snapshot(manager, group?.0, body?.0, repeat?.0)).await
 }
 
 async fn delete_snapshot(
@@ -372,9 +409,10 @@ async fn roll_back(
 async fn clone_volume(
     Acting(manager): Acting,
     volume: NamePath,
+    repeat: Options<Repeat>,
     body: Body<CloneVolume>,
 ) -> Answer<VolumeView> {
-    run_detached(restores::clone(manager, volume?.0, body?.0)).await
+    run_detached(repeats::clone(manager, volume?.0, body?.0, repeat?.0)).await
 }
 
 async fn losses(State(manager): State<Manager>, by: Operator) -> Json<Vec<GroupLoss>> {
@@ -387,6 +425,17 @@ async fn promote_groups(Acting(manager): Acting, body: Body<Bulk<Promote>>) -> A
 
 async fn resume_groups(Acting(manager): Acting, body: Body<Bulk<ResumeSite>>) -> Answer<Outcomes> {
     run_detached(bulk::resume(manager, body?.0)).await
+}
+
+async fn fence_host(Acting(manager): Acting, body: Body<Bulk<FenceHost>>) -> Answer<FencedVolumes> {
+    run_detached(crate::ops::fencing::fence(manager, body?.0)).await
+}
+
+async fn unfence_host(
+    Acting(manager): Acting,
+    body: Body<Bulk<FenceHost>>,
+) -> Answer<FencedVolumes> {
+    run_detached(crate::ops::fencing::unfence(manager, body?.0)).await
 }
 
 async fn set_groups(Acting(manager): Acting, body: Body<Bulk<SetGroup>>) -> Answer<Outcomes> {
@@ -429,14 +478,15 @@ async fn list_hosts(State(manager): State<Manager>) -> Json<Vec<HostView>> {
 
 async fn register_host(
     Acting(manager): Acting,
+    by: Operator,
     name: NamePath,
     body: Body<RegisterHost>,
 ) -> Answer<HostAccess> {
-    run_detached(registrations::register(manager, name?.0, body?.0)).await
+    run_detached(registrations::register(manager, by, name?.0, body?.0)).await
 }
 
-async fn unregister_host(Acting(manager): Acting, name: NamePath) -> Answer<()> {
-    run_detached(registrations::unregister(manager, name?.0)).await
+async fn unregister_host(Acting(manager): Acting, by: Operator, name: NamePath) -> Answer<()> {
+    run_detached(registrations::unregister(manager, by, name?.0)).await
 }
 
 async fn host_access(State(manager): State<Manager>, name: NamePath) -> Answer<HostAccess> {
@@ -445,6 +495,10 @@ async fn host_access(State(manager): State<Manager>, name: NamePath) -> Answer<H
 
 async fn capacity(State(manager): State<Manager>) -> Json<Capacity> {
     Json(crate::rules::capacity::of(&manager.state()))
+}
+
+async fn room(State(manager): State<Manager>) -> Json<Room> {
+    Json(crate::rules::capacity::of(&manager.state()).room())
 }
 
 async fn list_nodes(State(manager): State<Manager>) -> Json<Nodes> {
@@ -574,18 +628,34 @@ async fn note_exported(
 async fn volumes(
     State(manager): State<Manager>,
     by: Operator,
-    filter: Filter,
+    options: Options<Page>,
+    with: Options<WithLabel>,
 ) -> Answer<Vec<VolumeView>> {
-    let GroupFilter { group, limit } = filter?.0;
-    Ok(first(limit, by.sift(inspect::volumes(&manager.state(), group.as_ref())?, |it| &it.group)))
+    let (options, label) = (options?.0, with?.0.label);
+    let mut volumes = inspect::volumes(&manager.state(), options.group.as_ref())?;
+    volumes
+        .retain(|it| by.reaches(&it.group) && label.iter().all(|label| label.is_among(&it.labels)));
+    page(&options, volumes, |it| (&it.group, Some(&it.name)))
+}
+
+async fn label_volume(
+    Acting(manager): Acting,
+    name: NamePath,
+    body: Body<SetLabels>,
+) -> Answer<VolumeView> {
+    run_detached(labels::of_volume(manager, name?.0, body?.0)).await
 }
 
 async fn volume(State(manager): State<Manager>, name: NamePath) -> Answer<VolumeView> {
     inspect::volume(&manager.state(), &name?.0).map(Json)
 }
 
-async fn create_volume(Acting(manager): Acting, body: Body<CreateVolume>) -> Answer<VolumeView> {
-    run_detached(volumes::create(manager, body?.0)).await
+async fn create_volume(
+    Acting(manager): Acting,
+    repeat: Options<Repeat>,
+    body: Body<CreateVolume>,
+) -> Answer<VolumeView> {
+    run_detached(repeats::volume(manager, body?.0, repeat?.0)).await
 }
 
 async fn grow_volume(

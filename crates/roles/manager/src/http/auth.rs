@@ -9,7 +9,7 @@ use subtle::ConstantTimeEq;
 use tokio::sync::Semaphore;
 use twinsite_handshakes::Slot;
 use twinsite_identity::{Identity, Role};
-use twinsite_protocol::types::ids::{NodeId, Peer};
+use twinsite_protocol::types::ids::{GatewayId, NodeId, Peer};
 
 use crate::caller::Operator;
 use crate::command::Command;
@@ -42,8 +42,9 @@ impl Caller {
         }
     }
 
-    pub(super) fn must_be_a_gateway(&self) -> Result<(), Error> {
-        self.require(matches!(self.role(), Role::Gateway(..)), "speak for a gateway")
+    pub(super) fn must_be_a_gateway(&self) -> Result<GatewayId, Error> {
+        let id = if let Role::Gateway(_, id) = self.role() { Some(id) } else { None };
+        self.require(id.is_some(), "speak for a gateway").map(|()| id.unwrap_or_default())
     }
 
     /// Its connection is closed within a second too.

@@ -1,18 +1,21 @@
-//! The web console: its files, which are in the binary, and the one route that it polls.
+//! The web console: its files, which are in the binary, the route that it polls, and their relay.
 
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, RawQuery, State};
-use axum::http::StatusCode;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
-use twinsite_api::admin::{Client, ErrorBody, OVERVIEW_PATH};
+use twinsite_api::admin::{self, COMMAND_HEADER, Client, ErrorBody, ErrorCode, OVERVIEW_PATH};
+use twinsite_identity::Role;
 
+use crate::caller::Operator;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::monitoring::{CaptureCache, Overview, OverviewQuery};
@@ -31,13 +34,29 @@ macro_rules! file_at {
     };
 }
 
-const FILES: [(&str, &str, &str); 15] = [
-    ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
+const PAGE: &str = include_str!("../../console/index.html");
+
+/// The changes that the console offers, and the route at which it takes a ticket for each.
+const CHANGES: [&str; 7] = [
+    "/v1/commands",
+    "/v1/groups",
+    "/v1/groups/{group}/snapshots",
+    "/v1/volumes",
+    "/v1/volumes/{volume}/grow",
+    "/v1/maintenance/begin",
+    "/v1/maintenance/end",
+];
+
+const FILES: &[(&str, &str, &str)] = &[
     file_at!("icon.svg", "image/svg+xml"),
     file_at!("style.css", "text/css; charset=utf-8"),
     file_at!("capacity.js", SCRIPT),
+    file_at!("changes.js", SCRIPT),
     file_at!("deleted.js", SCRIPT),
+    file_at!("details.js", SCRIPT),
     file_at!("dom.js", SCRIPT),
+    file_at!("events.js", SCRIPT),
+    file_at!("figures.js", SCRIPT),
     file_at!("format.js", SCRIPT),
     file_at!("groups.js", SCRIPT),
     file_at!("main.js", SCRIPT),
@@ -45,14 +64,27 @@ const FILES: [(&str, &str, &str); 15] = [
     file_at!("panels.js", SCRIPT),
     file_at!("plots.js", SCRIPT),
     file_at!("schedules.js", SCRIPT),
+    file_at!("session.js", SCRIPT),
     file_at!("snapshots.js", SCRIPT),
     file_at!("volumes.js", SCRIPT),
 ];
 
+/// Who serves the page. That decides where its user finds a token.
+pub(super) enum Server {
+    Manager,
+    Relay,
+}
+
 /// Serves the console's static files without authentication. They reveal nothing about the cluster,
 /// and a browser needs them before it can send a token.
-pub(super) fn files() -> Router {
-    FILES.into_iter().fold(Router::new(), |router, (path, kind, contents)| {
+pub(super) fn files(server: Server) -> Router {
+    let page = match server {
+        Server::Manager => Bytes::from(PAGE),
+        Server::Relay => PAGE.replacen("<body>", r#"<body class="relayed">"#, 1).into(),
+    };
+    let files = FILES.iter().map(|&(path, kind, contents)| (path, kind, Bytes::from(contents)));
+    let files = files.chain([("/", "text/html; charset=utf-8", page)]);
+    files.fold(Router::new(), |router, (path, kind, contents)| {
         let headers = [
             (CONTENT_TYPE, kind),
             (CONTENT_SECURITY_POLICY, POLICY),
@@ -67,30 +99,55 @@ pub(super) fn routes(captures: Arc<CaptureCache>) -> Router<Manager> {
     Router::new().route(OVERVIEW_PATH, get(overview)).with_state(captures)
 }
 
-/// Forwards only the overview route, so that the browser cannot use the operator's credential for
-/// anything else.
+/// Forwards only the console's own routes, so that the browser cannot use the operator's credential
+/// for anything else.
 pub(super) fn relayed_routes(manager: Client) -> Router {
-    let forward = async move |RawQuery(query)| {
-        let ask = move || manager.overview(&query.unwrap_or_default());
-        match joined(tokio::task::spawn_blocking(ask)).await {
-            Ok(body) => ([(CONTENT_TYPE, "application/json")], body).into_response(),
-            Err(error) => {
-                let body = Json(ErrorBody { error: error.to_string() });
-                (StatusCode::BAD_GATEWAY, body).into_response()
-            }
-        }
+    let look = async |State(manager): State<Client>, RawQuery(query)| {
+        relayed(move || manager.overview(&query.unwrap_or_default()), false).await
     };
-    Router::new().route(OVERVIEW_PATH, get(forward))
+    let change = async |State(manager): State<Client>, uri: Uri, head: HeaderMap, body: Bytes| {
+        let ticket = head.get(COMMAND_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        relayed(move || manager.post_raw(uri.path(), ticket.as_ref(), body.into()), true).await
+    };
+    let routes = Router::new().route(OVERVIEW_PATH, get(look));
+    let routes = CHANGES.iter().fold(routes, |routes, path| routes.route(path, post(change)));
+    routes.with_state(manager)
+}
+
+/// The manager's refusal of a change keeps its status. Any other failure gets 502, from which the page
+/// concludes nothing about the outcome.
+async fn relayed(
+    call: impl FnOnce() -> Result<Vec<u8>, admin::Error> + Send + 'static,
+    is_change: bool,
+) -> Response {
+    let error = match joined(tokio::task::spawn_blocking(call)).await {
+        Ok(body) => return ([(CONTENT_TYPE, "application/json")], body).into_response(),
+        Err(error) => error,
+    };
+    let status = match error {
+        // The page would take a 401 for a refusal of the relay's own token.
+        admin::Error::Refused { status, .. } if is_change && status != 401 => {
+            StatusCode::from_u16(status).ok()
+        }
+        _ => None,
+    };
+    let body = Json(ErrorBody { error: error.to_string(), code: ErrorCode::Unavailable });
+    (status.unwrap_or(StatusCode::BAD_GATEWAY), body).into_response()
 }
 
 async fn overview(
     State(captures): State<Arc<CaptureCache>>,
+    by: Operator,
     query: Result<Query<OverviewQuery>, QueryRejection>,
 ) -> Result<Response, Error> {
     let Query(query) = query?;
     inspect::await_first_reports(&captures.manager).await;
     // Building a capture is slow, so it must not occupy a thread that handles reports.
-    let look =
-        move || Json(Overview::new(&captures.capture(), &captures.manager, &query)).into_response();
+    let turn = captures.overview_turn.clone().lock_owned().await;
+    let look = move || {
+        let _turn = turn;
+        let (capture, may_change) = (captures.capture(), by.role != Role::Viewer);
+        Json(Overview::new(&capture, &captures.manager, &query, may_change)).into_response()
+    };
     Ok(joined(tokio::task::spawn_blocking(look)).await)
 }

@@ -1,10 +1,12 @@
-//! Assembles the HTTP routes, and maps errors to status codes.
+//! Assembles the HTTP routes.
 
 mod admin;
 mod auth;
 mod console;
 mod dispatch;
+mod errors;
 pub(crate) mod joining;
+mod listing;
 mod openapi;
 mod permissions;
 mod plain;
@@ -18,15 +20,12 @@ mod versions;
 use std::sync::Arc;
 
 pub(crate) use auth::{Caller, Tokens};
+use axum::Router;
 use axum::extract::DefaultBodyLimit;
-use axum::http::StatusCode;
-use axum::http::header::CONNECTION;
 use axum::middleware::{from_fn_with_state, map_request, map_request_with_state};
-use axum::response::{IntoResponse, Response};
-use axum::{Json, Router};
 pub(crate) use plain::serve_plain;
 pub(crate) use tls::serve_tls;
-use twinsite_api::admin::{Client, ErrorBody, UNSETTLED_HEADER};
+use twinsite_api::admin::Client;
 
 use crate::error::Error;
 use crate::leadership::Leadership;
@@ -48,7 +47,7 @@ pub(crate) fn local_service(leadership: Leadership, tokens: Tokens) -> Router {
     dispatch::routes(leadership.clone(), |leader| &leader.local_routes)
         .layer(map_request_with_state(tokens, auth::token_holders_only))
         .layer(from_fn_with_state(leadership, recorded::other_callers))
-        .merge(console::files())
+        .merge(console::files(console::Server::Manager))
 }
 
 pub(crate) fn router(manager: Manager, captures: Arc<CaptureCache>) -> Router {
@@ -68,6 +67,8 @@ pub(crate) fn local_router(manager: Manager, captures: Arc<CaptureCache>) -> Rou
 fn operators_routes(manager: &Manager, captures: Arc<CaptureCache>) -> Router<Manager> {
     console::routes(captures)
         .nest("/v1", admin::routes(manager))
+        .fallback(async || Error::NoSuchPath)
+        .method_not_allowed_fallback(async || Error::WrongMethod)
         .layer(from_fn_with_state(manager.clone(), recorded::operators))
 }
 
@@ -76,170 +77,5 @@ pub(crate) fn relay(manager: Client, token: &str) -> Router {
     let tokens = Tokens { admin: token.into(), viewer: None };
     console::relayed_routes(manager)
         .layer(map_request_with_state(tokens, auth::token_holders_only))
-        .merge(console::files())
-}
-
-impl IntoResponse for Error {
-    fn into_response(self) -> Response {
-        let close = matches!(self, Error::NodeRemoved(_)).then_some([(CONNECTION, "close")]);
-        let unsettled = is_unsettled(&self).then_some([(UNSETTLED_HEADER, "1")]);
-        let body = Json(ErrorBody { error: self.to_string() });
-        (status_of(&self), close, unsettled, body).into_response()
-    }
-}
-
-/// Whether the error leaves open what its command has done, or will still do.
-fn is_unsettled(error: &Error) -> bool {
-    use Error::*;
-    matches!(
-        error,
-        Superseded | CommitHangs | Catalog(_) | RollbackUndecided { .. } | Uncommitted { .. }
-    )
-}
-
-fn status_of(error: &Error) -> StatusCode {
-    use Error::*;
-    match error {
-        NoToken => StatusCode::UNAUTHORIZED,
-        Forbidden { .. } | MayOnlyLook | AdminRequired | BeyondReach(_) | NodeRemoved(_) => {
-            StatusCode::FORBIDDEN
-        }
-        WrittenSince(_) | DeletedLate { .. } => StatusCode::PRECONDITION_FAILED,
-        TicketLapsed => StatusCode::GONE,
-        TooManyTickets => StatusCode::TOO_MANY_REQUESTS,
-        TicketUsed | MadeVoid => StatusCode::CONFLICT,
-        NoSuchCommand => StatusCode::NOT_FOUND,
-        Malformed(_)
-        | BadSize { .. }
-        | BadShape
-        | RepeatedRow(_)
-        | MixedPreference { .. }
-        | CapTooLow
-        | BadShare
-        | LinkTooSlow
-        | TooManyHosts
-        | BadScrubPeriod
-        | LimitTooLow
-        | NoRateNamed
-        | LossNotAccepted => StatusCode::BAD_REQUEST,
-        NoSuchGroup(_)
-        | NoSuchVolume(_)
-        | NoSuchNode(_)
-        | NoSuchSchedule { .. }
-        | NoSuchDeletedVolume(_)
-        | VolumeDeleted(_)
-        | NoSuchProcess(_)
-        | NoSuchGateway(_)
-        | NoSuchSeat { .. }
-        | NoSuchSnapshot { .. }
-        | NotInSnapshot { .. }
-        | NoSuchHostSet(_)
-        | NoSuchHost(_)
-        | NotInHostSet { .. }
-        | UnheardHost(_)
-        | MisspeltHost { .. }
-        | NotAttached { .. } => StatusCode::NOT_FOUND,
-        GroupExists(_)
-        | VolumeExists { .. }
-        | NameTaken { .. }
-        | FormerSurvivorServes { .. }
-        | StillBeingCreated(_)
-        | BeingDeleted(_)
-        | SeveralDeleted { .. }
-        | NameReused(_)
-        | OpenAtRename { .. }
-        | SnapshotLocked { .. }
-        | GroupNotEmpty { .. }
-        | GatewayInUse(_)
-        | HostSetInUse(_)
-        | CannotRegister { .. }
-        | HostInUse { .. }
-        | UnlistedVolumes(_)
-        | NotAdopted { .. }
-        | UnvouchedSurvivor(_)
-        | NameAtGateway(_)
-        | NameNotYetFree { .. }
-        | NamesUnknown
-        | Upgrade(_)
-        | Joining(_)
-        | NameLost(_)
-        | NamesUnheard(_)
-        | Shrink { .. }
-        | TooFewNodes { .. }
-        | MaintenanceWouldStop(_)
-        | NotBack(_)
-        | Unsettled { .. }
-        | UnfitSite { .. }
-        | NoNodeForCopy { .. }
-        | NodeExists { .. }
-        | WrongSite { .. }
-        | NowhereToGo { .. }
-        | VolumeInUse { .. }
-        | SnapshotExists { .. }
-        | SnapshotGivenUp { .. }
-        | VolumeGivenUp(_)
-        | SnapshotHasClones { .. }
-        | RollbackUnderWay(_)
-        | RollbackWhileHeld(_)
-        | NothingToSnapshot(_)
-        | TooManySnapshots { .. }
-        | SnapshotUnderWay { .. }
-        | NodeNotEmpty { .. }
-        | NodeKeepsDiverged { .. }
-        | NodeKeepsUnsaved { .. }
-        | UnsavedLeft { .. }
-        | NodeWasLeftOut { .. }
-        | NodeMayHaveOnlyCopy { .. }
-        | NodeMayHaveLostBlocks { .. }
-        | HoldingsUnknown(_)
-        | NodeRunning(_)
-        | ResumesByItself(_)
-        | PromotionUnderWay(_)
-        | WriteBackTooEarly { .. }
-        | StillSavingDiverged(_)
-        | StillSavingImage { .. }
-        | DivergedMayHaveLostBlocks(_)
-        | DivergedNotExported { .. }
-        | PromotionNotAccepted { .. }
-        | PlanChanged { .. }
-        | PromotedOtherImages { .. }
-        | ImageUnreached { .. }
-        | PromotionNeedsLink { .. }
-        | NoEmptyCopy(_)
-        | ImageTurnedUp(_)
-        | DivergedLeft(_)
-        | RefusedAfterDeletion { .. }
-        | PromotionRefused { .. } => StatusCode::CONFLICT,
-        Standby | Superseded => StatusCode::MISDIRECTED_REQUEST,
-        CannotCreate { .. }
-        | Unavailable { .. }
-        | Uncommitted { .. }
-        | WriteBackUnfinished { .. }
-        | LockUncommitted { .. }
-        | ScheduleUnconfirmed(_)
-        | ScheduleUnheard(_)
-        | MembersUnheard(_)
-        | DetachUncommitted { .. }
-        | AttachmentWithheld { .. }
-        | FencesUnheard { .. }
-        | Isolated
-        | CatalogDown
-        | CommitHangs
-        | NoWitness(_)
-        | PromotionUnanswered(_)
-        | PromotedMeanwhile(_)
-        | EmptyCopyUnheard(_)
-        | GroupsUnheard(_)
-        | DivergedNodeSilent(_)
-        | DiscardUnconfirmed(_)
-        | PromotionUnfinished { .. }
-        | ResumeUnheard(_)
-        | PreferencePending { .. }
-        | NotCompared { .. }
-        | NotRolledBack { .. }
-        | RollbackUndecided { .. }
-        | SnapshotNotTaken { .. }
-        | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
-        DivergedUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
-    }
+        .merge(console::files(console::Server::Relay))
 }

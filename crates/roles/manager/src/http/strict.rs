@@ -8,6 +8,7 @@ use aide::generate::GenContext;
 use aide::openapi::Operation;
 use axum::Json;
 use axum::extract::{FromRequest, Request};
+use schemars::{JsonSchema, schema_for};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -17,7 +18,7 @@ use crate::request;
 
 pub(super) struct Strict<T>(pub T);
 
-impl<T: Serialize + DeserializeOwned, S: Send + Sync> FromRequest<S> for Strict<T> {
+impl<T: Serialize + DeserializeOwned + JsonSchema, S: Send + Sync> FromRequest<S> for Strict<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Error> {
@@ -25,23 +26,37 @@ impl<T: Serialize + DeserializeOwned, S: Send + Sync> FromRequest<S> for Strict<
         let Json(sent) = Json::<Value>::from_request(request, state).await?;
         asked.inspect(|it| it.set_body(&sent));
         let Json(body) = Json::<T>::from_bytes(sent.to_string().as_bytes())?;
-        match ignored(&sent, &serde_json::to_value(&body).expect("requests are plain data")) {
-            Some(field) => Err(Error::Malformed(format!("this request has no field {field:?}"))),
-            None => Ok(Strict(body)),
-        }
+        check::<T>(&sent, &serde_json::to_value(&body).expect("requests are plain data"))?;
+        Ok(Strict(body))
     }
 }
 
-fn ignored<'a>(sent: &'a Value, read: &Value) -> Option<&'a str> {
+fn check<T: JsonSchema>(sent: &Value, read: &Value) -> Result<(), Error> {
     match (sent, read) {
-        (Value::Object(sent), Value::Object(read)) => sent.iter().find_map(|(field, value)| {
-            read.get(field).map_or(Some(field.as_str()), |read| ignored(value, read))
+        (Value::Object(sent), Value::Object(read)) => sent.iter().try_for_each(|(field, value)| {
+            let is_default = matches!(value, Value::Null | Value::Bool(false));
+            match read.get(field) {
+                Some(read) => check::<T>(value, read),
+                // Some fields are not written again while they have their defaults.
+                None if is_default && describes(schema_for!(T).as_value(), field) => Ok(()),
+                None => Err(Error::Malformed(format!("this request has no field {field:?}"))),
+            }
         }),
         (Value::Array(sent), Value::Array(read)) => {
-            sent.iter().zip(read).find_map(|(sent, read)| ignored(sent, read))
+            sent.iter().zip(read).try_for_each(|(sent, read)| check::<T>(sent, read))
         }
-        _ => None,
+        // Serde takes a list for the fields in their order.
+        (Value::Array(_), Value::Object(_)) => {
+            Err(Error::Malformed("this request has a list where an object belongs".into()))
+        }
+        _ => Ok(()),
     }
+}
+
+fn describes(schema: &Value, field: &str) -> bool {
+    let parts = schema.as_object().into_iter().flat_map(|it| it.values());
+    let mut parts = parts.chain(schema.as_array().into_iter().flatten());
+    schema["properties"].get(field).is_some() || parts.any(|it| describes(it, field))
 }
 
 impl<T> std::ops::Deref for Strict<T> {
@@ -52,7 +67,7 @@ impl<T> std::ops::Deref for Strict<T> {
     }
 }
 
-impl<T: schemars::JsonSchema> OperationInput for Strict<T> {
+impl<T: JsonSchema> OperationInput for Strict<T> {
     fn operation_input(context: &mut GenContext, operation: &mut Operation) {
         Json::<T>::operation_input(context, operation);
     }

@@ -2,11 +2,12 @@
 //! poll: its report is merged at once, and its reply waits for new orders or a timeout.
 
 use std::fmt::Display;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use axum::extract::{ConnectInfo, State};
+use axum::extract::{ConnectInfo, Extension, State};
 use axum::http::HeaderMap;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
@@ -21,6 +22,7 @@ use twinsite_protocol::util::codec::{self, Codec};
 use super::{Caller, versions};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::scopes::Bearer;
 use crate::state::{Certificate, Gateways, Nodes, Role, Witnesses, make_printable};
 
 /// The shortest time for which a long poll is held while a command waits for reports.
@@ -56,10 +58,12 @@ async fn vouch(
     ConnectInfo(caller): ConnectInfo<Caller>,
     body: Body,
 ) -> Result<Vec<u8>, Error> {
-    caller.must_be_a_gateway()?;
+    let gateway = caller.must_be_a_gateway()?;
     let (address, ..) = read(&manager, &caller, body).await?;
     let now = manager.now();
-    let voucher = crate::rules::vouchers::vouch(&manager.state(), address, now);
+    let state = manager.state();
+    let is_its = Bearer::new(&state, gateway).reaches(address);
+    let voucher = is_its.then(|| crate::rules::vouchers::vouch(&state, address, now)).flatten();
     Ok(codec::to_vec(&voucher))
 }
 
@@ -101,6 +105,7 @@ fn nonsense(error: impl Display) -> Error {
 async fn exchange<R: Role>(
     State(manager): State<Manager>,
     ConnectInfo(caller): ConnectInfo<Caller>,
+    Extension(from): Extension<SocketAddr>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Vec<u8>, Error> {
@@ -113,6 +118,7 @@ async fn exchange<R: Role>(
     caller.must_be(R::PEER(call.id))?;
     let proven = proven_removals(&manager, signed.as_ref());
     let revocations = learn_revocations(&manager, signed.as_ref());
+    learn_scopes(&manager, signed.as_ref());
     let arrived = Instant::now();
     let (id, applied, is_greeting) = (call.id, call.applied, call.report.is_none());
     let (run, metrics, enforced) = (call.run, call.metrics.take(), call.removals.clone());
@@ -126,10 +132,12 @@ async fn exchange<R: Role>(
         state.reports.twins.hear(shown_at, R::PEER(id), run, stamp.map(|it| it.elapsed));
         let (mut heard, now) = (R::hear(&mut state, call)?, state.now);
         state.reports.revocations.insert(R::PEER(id), revocations);
+        state.reports.hear_scopes(R::PEER(id), signed.as_ref().map(|it| &it.scopes));
         let known = state.removals.clone();
         state.hear_removals(R::PEER(id), enforced.clone(), proven.clone());
         heard.had_changes |= is_new || state.removals != known;
-        if let Some(metrics) = metrics {
+        if let Some(mut metrics) = metrics {
+            metrics.called_from(from.ip());
             state.metrics.hear(now, R::PEER(id), run, metrics);
             crate::rules::faults::examine_failures(&mut state, R::PEER(id));
         }
@@ -189,6 +197,15 @@ fn learn_revocations(manager: &Manager, signed: Option<&SignedRemovals>) -> usiz
     count
 }
 
+/// The same for what the gateways may reach.
+fn learn_scopes(manager: &Manager, signed: Option<&SignedRemovals>) {
+    let new = signed.filter(|it| !manager.state().scopes.includes(&it.scopes));
+    if let Some(genuine) = new.filter(|it| it.is_genuine(manager.credential())) {
+        manager.state().take_scopes(&genuine.scopes);
+        manager.reconcile_soon();
+    }
+}
+
 /// The caller's signed list, if it is genuine. It is checked only if it has something new.
 fn proven_removals(manager: &Manager, signed: Option<&SignedRemovals>) -> Removals {
     let new = signed.filter(|it| !manager.state().removals.includes(&it.removals));
@@ -211,5 +228,8 @@ fn removals_for(
         enforced.includes(&proven) && current.map_or(&none, |it| &it.removals).includes(&proven);
     let revoked = credential.revoked().names();
     let has_revoked = current.map_or(revoked.is_empty(), |it| it.revoked.is_superset(&revoked));
-    (!(has_all && has_revoked)).then(|| SignedRemovals::new(proven, credential))
+    let scopes = manager.state().scopes.clone();
+    let has_scopes = current.map_or(scopes.is_empty(), |it| it.scopes.includes(&scopes));
+    (!(has_all && has_revoked && has_scopes))
+        .then(|| SignedRemovals::with_scopes(proven, scopes, credential))
 }

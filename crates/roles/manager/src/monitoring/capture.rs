@@ -1,17 +1,20 @@
 //! A cached capture of the cluster's status, which all scrapes and console sessions share.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
+use twinsite_api::Name;
 use twinsite_api::admin::{
     Capacity, GroupState, GroupView, NodeSpace, NodeView, ResyncPhase, Status,
 };
 use twinsite_protocol::types::ids::Site;
 
+use super::figures::{self, Activity, Peaks};
+use super::groups::{self, Shown};
 use super::map::Map;
+use super::overview::Page;
 use super::{digest, notices};
 use crate::manager::Manager;
 use crate::ops::{inspect, nodes};
@@ -30,13 +33,20 @@ const STATES: [GroupState; 5] = {
 pub(crate) struct StatusCapture {
     /// The status, with the least healthy groups first.
     pub status: Status,
+    /// The state that the console shows for each of those groups.
+    pub(super) shown: Vec<Shown>,
+    pub(super) activity: Activity,
+    pub(super) used_by_group: HashMap<Name, u64>,
+    /// Each group's place in `status.groups`.
+    pub(super) places: HashMap<Name, usize>,
     pub totals: Totals,
     pub nodes: Vec<NodeView>,
     /// Of the nodes and the groups, only the fullest and the largest.
     pub capacity: Capacity,
     pub map: Map,
     pub notices: Vec<notices::Notice>,
-    pub events: Vec<digest::Entry>,
+    /// The first page.
+    pub(super) events: Page<digest::Entry>,
 }
 
 /// Sums over all groups. Arrays of two are indexed by site.
@@ -54,6 +64,8 @@ pub(crate) struct Totals {
     pub without_witness: usize,
     pub volumes: usize,
     pub size_bytes: u64,
+    /// The size of the largest disk at each site, which no volume can outgrow.
+    pub largest_node_bytes: [Option<u64>; 2],
     pub clones: usize,
     pub rollbacks: usize,
     pub snapshots: usize,
@@ -93,25 +105,44 @@ pub(crate) struct CaptureCache {
     pub manager: Manager,
     /// This lock must be taken before the manager's state.
     kept: Mutex<Option<(Instant, Arc<StatusCapture>)>>,
+    /// This one too, and after `kept`.
+    peaks: Mutex<Peaks>,
+    /// Overviews are made one at a time, since each holds the state's lock. A request that is given up
+    /// while it waits then costs nothing.
+    pub overview_turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl CaptureCache {
     pub(crate) fn new(manager: Manager) -> Arc<CaptureCache> {
-        Arc::new(CaptureCache { manager, kept: Mutex::default() })
+        let (kept, peaks, overview_turn) = Default::default();
+        Arc::new(CaptureCache { manager, kept, peaks, overview_turn })
+    }
+
+    /// Notes the volumes' latencies between captures, so that a slow moment shows in the next scrape.
+    pub(crate) async fn keep_sampling(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(figures::SAMPLE_PERIOD).await;
+            // A capture that is being taken notes them itself.
+            if let Ok(mut peaks) = self.peaks.try_lock() {
+                peaks.sample(&self.manager.state());
+            }
+        }
     }
 
     /// Returns a capture that is less than a second old.
     pub(crate) fn capture(&self) -> Arc<StatusCapture> {
         let mut kept = self.kept.lock().expect("nothing panics while it holds the capture");
         kept.take_if(|(taken, _)| taken.elapsed() > CAPTURE_TTL);
-        kept.get_or_insert_with(|| (Instant::now(), StatusCapture::take(&self.manager).into()))
-            .1
-            .clone()
+        let take = || {
+            let mut peaks = self.peaks.lock().expect("nothing panics while it holds the peaks");
+            (Instant::now(), StatusCapture::take(&self.manager, &mut peaks).into())
+        };
+        kept.get_or_insert_with(take).1.clone()
     }
 }
 
 impl StatusCapture {
-    fn take(manager: &Manager) -> StatusCapture {
+    fn take(manager: &Manager, peaks: &mut Peaks) -> StatusCapture {
         let state = manager.state();
         let (mut status, metrics) = (inspect::status(&state), inspect::metrics(&state));
         let nodes = nodes::list(&state).nodes;
@@ -137,7 +168,8 @@ impl StatusCapture {
             snapshot_bytes: state.usage.of_all_snapshots(),
             ..Totals::default()
         };
-        let events = digest::of(state.history.events().rev());
+        let events = digest::page(state.history.events().rev(), |_| true, 0);
+        let activity = Activity::of(&state, peaks);
         let mut capacity = capacity::of(&state);
         drop(state);
 
@@ -147,17 +179,29 @@ impl StatusCapture {
             other.filling.cmp(&one.filling).then(fullness(other).total_cmp(&fullness(one)))
         });
         capacity.nodes.truncate(CAPACITY_ROWS);
+        let used_by_group = capacity.groups.iter().map(|it| (it.name.clone(), it.used_bytes));
+        let used_by_group = used_by_group.collect();
         capacity.groups.truncate(CAPACITY_ROWS);
-        let rank = |group: &GroupView| {
-            Reverse((group.state, !group.warnings.is_empty(), group.at_risk.is_some()))
-        };
-        status.groups.sort_by(|one, other| (rank(one), &one.name).cmp(&(rank(other), &other.name)));
+        status.groups.sort_by_cached_key(|it| (groups::rank(it), it.name.clone()));
+        totals.largest_node_bytes = Site::BOTH.map(|site| {
+            nodes.iter().filter(|it| it.site == site).filter_map(|it| it.capacity_bytes).max()
+        });
         totals.states.extend(STATES.map(|state| (state, 0)));
         status.groups.iter().for_each(|group| totals.add(group));
         totals.resync.seconds_left = seconds_left(&totals.resync, &status.groups);
-        let map = Map::draw(&nodes, &metrics);
-        let capture =
-            StatusCapture { status, totals, nodes, capacity, map, notices: Vec::new(), events };
+        let capture = StatusCapture {
+            map: Map::draw(&nodes, &status.roles, &metrics),
+            shown: Shown::of_all(&status),
+            places: status.groups.iter().map(|it| it.name.clone()).zip(0..).collect(),
+            notices: Vec::new(),
+            status,
+            activity,
+            used_by_group,
+            totals,
+            nodes,
+            capacity,
+            events,
+        };
         StatusCapture { notices: notices::of(&capture), ..capture }
     }
 }

@@ -1,7 +1,9 @@
 //! The console's map of the sites, their processes, and the network paths between them.
 
 use serde::Serialize;
-use twinsite_api::admin::{ConnectivityView, Liveness, MetricsView, NodeView, RoleKind};
+use twinsite_api::admin::{
+    ConnectivityView, Liveness, MetricsView, NodeView, RoleKind, RoleView, Roles,
+};
 use twinsite_protocol::types::ids::Site;
 
 #[derive(Debug, Serialize)]
@@ -54,14 +56,19 @@ pub(crate) enum PathState {
 }
 
 impl Map {
-    pub(super) fn draw(nodes: &[NodeView], metrics: &[MetricsView]) -> Map {
+    pub(super) fn draw(nodes: &[NodeView], roles: &Roles, metrics: &[MetricsView]) -> Map {
         let sites = Site::BOTH.map(|site| SiteMap {
             site,
             nodes: nodes.iter().filter(|it| it.site == site).map(|it| node(it, metrics)).collect(),
-            gateways: of(metrics, RoleKind::Gateway, Some(site)).map(process).collect(),
+            gateways: roles
+                .gateways
+                .iter()
+                .filter(|it| it.site == Some(site))
+                .map(process)
+                .collect(),
             to_witness: Path::of(heard(metrics, site).map(|it| it.to_witnesses)),
         });
-        let witnesses = of(metrics, RoleKind::Witness, None).map(process).collect();
+        let witnesses = roles.witnesses.iter().map(process).collect();
         Map { link: link(&sites, metrics), sites, witnesses }
     }
 }
@@ -86,18 +93,11 @@ fn link(sites: &[SiteMap; 2], metrics: &[MetricsView]) -> Path {
     link
 }
 
-fn of(
-    metrics: &[MetricsView],
-    role: RoleKind,
-    site: Option<Site>,
-) -> impl Iterator<Item = &MetricsView> {
-    metrics.iter().filter(move |it| (it.role, it.site) == (role, site))
-}
-
 /// The metrics of the site's reporting nodes. A node whose disk has stalled is left out, because it
 /// stops talking to its peers even if the network works.
 fn heard(metrics: &[MetricsView], site: Site) -> impl Iterator<Item = &MetricsView> {
-    of(metrics, RoleKind::Node, Some(site)).filter(|it| it.reachable && !it.disk_stalled)
+    let nodes = metrics.iter().filter(move |it| (it.role, it.site) == (RoleKind::Node, Some(site)));
+    nodes.filter(|it| it.reachable && !it.disk_stalled)
 }
 
 fn node(node: &NodeView, metrics: &[MetricsView]) -> Process {
@@ -110,9 +110,9 @@ fn node(node: &NodeView, metrics: &[MetricsView]) -> Process {
     Process { name: node.name.clone(), condition }
 }
 
-fn process(metrics: &MetricsView) -> Process {
-    let condition = if metrics.reachable { Condition::Up } else { Condition::Silent };
-    Process { name: metrics.name.clone(), condition }
+fn process(role: &RoleView) -> Process {
+    let condition = if role.reachable { Condition::Up } else { Condition::Silent };
+    Process { name: role.name.clone(), condition }
 }
 
 impl SiteMap {

@@ -2,6 +2,8 @@
 
 mod capture;
 mod digest;
+mod figures;
+mod groups;
 mod map;
 mod notices;
 mod overview;

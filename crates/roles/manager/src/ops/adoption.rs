@@ -129,7 +129,7 @@ fn plan(state: &State, options: Adopt) -> (Vec<Edit>, (Restored, Vec<GroupId>)) 
         let count = volumes.len();
         for mut volume in volumes {
             volume.name = name_of(&volume).filter(is_free).cloned().unwrap_or(volume.name);
-            volume.hosts = directories.hosts(volume.spec.id);
+            volume.hosts = directories.hosts(state, group.key, volume.spec.id);
             volume.spec.shard = volume.spec.shard.min(ShardIndex(group.options.shards - 1));
             volume.mark_unconfirmed();
             merge_reported_fences(state, group.id, &mut volume);

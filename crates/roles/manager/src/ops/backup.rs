@@ -17,6 +17,7 @@ use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::ReplicaState;
+use twinsite_protocol::types::validate::Validate as _;
 use twox_hash::XxHash3_64;
 
 use super::record;
@@ -77,7 +78,9 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     check(&records).map_err(refusal)?;
     let roster =
         records.iter().find_map(|it| if let Record::Roster(it) = it { Some(it) } else { None });
-    let revoked = roster.map(|it| it.revoked.clone()).unwrap_or_default();
+    let (revoked, scopes) =
+        roster.map(|it| (it.revoked.clone(), it.scopes.clone())).unwrap_or_default();
+    scopes.validate().map_err(|why| Error::Malformed(format!("nothing was restored: {why}")))?;
     let _fast_reports = manager.request_fast_reports();
     let have_answered = |state: &State| {
         let mut heard = state.reports.gateways(state.now).filter(|(_, is_heard)| *is_heard);
@@ -101,6 +104,7 @@ pub(crate) async fn restore(manager: Manager, file: Vec<u8>) -> Result<Restored,
     restored.stopped_groups = HashSet::<_>::from_iter(survivors.iter().map(|it| it.group)).len();
     manager.update(|state| {
         state.revoked.add(&revoked);
+        state.take_scopes(&scopes);
         schedules.into_iter().for_each(|it| state.record_as(EventKind::Warning, None, it));
         for FormerSurvivor { group_name, node, .. } in &survivors {
             let message = format!(
@@ -315,6 +319,7 @@ fn check(records: &[Record]) -> Result<(), String> {
             }
             Record::ResyncControl(_)
             | Record::Portals(_)
+            | Record::Encrypts(_)
             | Record::LoadBalancing(_)
             | Record::HostSet(_)
             | Record::Maintenance(_)
@@ -382,7 +387,7 @@ fn plan(
                 let in_service = state.reports.serving_copies(saved.id).flat_map(|it| &it.volumes);
                 let in_service: HashSet<_> = in_service.map(|(volume, _)| *volume).collect();
                 saved.deleted_volumes.retain(|(volume, _)| !in_service.contains(volume));
-                add_attachments_of_gateways(&directories, &mut saved);
+                add_attachments_of_gateways(state, &directories, &mut saved);
                 let volumes = lost_volumes(state, &saved, current)?;
                 restored.volumes += volumes.len();
                 restored_states.insert(saved.id, None);
@@ -396,6 +401,13 @@ fn plan(
                         add_names_of(state, &mut group, &saved);
                         group.volumes.extend(volumes);
                         group.last_namespace = group.last_namespace.max(saved.last_namespace);
+                        // A host that has a volume has been let back in since the backup.
+                        let is_out = |host: &&_| {
+                            !current.volumes.iter().any(|it| it.hosts.contains_key(*host))
+                        };
+                        group
+                            .fenced_hosts
+                            .extend(saved.fenced_hosts.iter().filter(is_out).cloned());
                         edits.extend((group != *current).then(|| group.into()));
                     }
                     None if state.wanted.find(&saved.name).is_some() => {
@@ -421,6 +433,12 @@ fn plan(
             Record::Gateways(mut gateways) => {
                 gateways.extend(state.saved_gateways.clone());
                 edits.push(Edit::Put(Record::Gateways(gateways)));
+            }
+            // A node that was plain then may encrypt by now.
+            Record::Encrypts(mut nodes) => {
+                nodes.retain(|_, encrypts| *encrypts);
+                nodes.extend(state.encrypts.clone());
+                edits.push(Edit::Put(Record::Encrypts(nodes)));
             }
             Record::Host(name, saved) => {
                 if state.registrations.get(&name).is_none_or(|it| it.revision < saved.revision) {
@@ -559,9 +577,9 @@ fn add_names_of(state: &State, group: &mut Group, saved: &Group) {
 }
 
 /// Only the gateways know of the hosts that were attached since the backup.
-fn add_attachments_of_gateways(directories: &Recollections, saved: &mut Group) {
+fn add_attachments_of_gateways(state: &State, directories: &Recollections, saved: &mut Group) {
     for volume in saved.volumes.iter_mut().filter(|it| it.deleted.is_none()) {
-        for (host, epoch) in directories.hosts(volume.spec.id) {
+        for (host, epoch) in directories.hosts(state, saved.key, volume.spec.id) {
             let latest = volume.hosts.entry(host).or_insert(epoch);
             *latest = epoch.max(*latest);
         }

@@ -11,6 +11,7 @@ use twinsite_api::admin::{
 };
 use twinsite_api::sync::REVOKED_MAX;
 use twinsite_identity::{Authority, Identity, Role, Terms, names};
+use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::version::Version;
 
 use super::{inspect, record};
@@ -18,6 +19,7 @@ use crate::catalog::{Edit, Record};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
+use crate::rules::scopes;
 use crate::state::State;
 
 pub(crate) async fn issue(
@@ -93,10 +95,18 @@ pub(crate) async fn list(manager: &Manager) -> Vec<CredentialView> {
     let (state, own) = (manager.state(), manager.credential());
     let shown = state.reports.certificates.values().map(|it| (it.holder.clone(), Some(it.expires)));
     holders.extend(shown.chain([(own.identity().clone(), Some(own.expires()))]));
+    let heard = state.reports.gateways(state.now).map(|it| it.0);
+    let scopes = BTreeMap::from_iter(
+        heard.map(|it| (state.name_of(Peer::Gateway(it)), scopes::of(&state, it))),
+    );
     let view = |name: &str, rights, expires: Option<SystemTime>| {
         let expires = expires.map(|at| clock::rfc3339(clock::wall_time_of(at)));
-        let revoked = state.revoked.contains(name);
-        (name.to_owned(), CredentialView { name: name.to_owned(), rights, expires, revoked })
+        let (revoked, reaches) =
+            (state.revoked.contains(name), scopes.get(name).map(ToString::to_string));
+        (
+            name.to_owned(),
+            CredentialView { name: name.to_owned(), rights, expires, revoked, reaches },
+        )
     };
     let gateways = state.saved_gateways.keys().map(ToString::to_string);
     let named = state.revoked.names().into_iter().chain(gateways).map(|it| view(&it, None, None));

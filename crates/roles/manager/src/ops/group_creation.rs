@@ -20,7 +20,7 @@ use crate::manager::Manager;
 use crate::rules::health::GroupHealth;
 use crate::rules::placement::lanes;
 use crate::rules::placement::shape::VolumeTotals;
-use crate::rules::relocation;
+use crate::rules::{encryption, relocation, versions};
 use crate::state::State;
 
 /// The most missing processes that an error message names.
@@ -68,7 +68,7 @@ pub(crate) async fn create_groups(
         let missing = if unfounded(&manager.state(), &ids).next().is_some() {
             blocking
         } else if !await_first_service(manager, &ids).await {
-            vec!["its nodes to reach each other and the witness".to_owned()]
+            awaited_for_service(&manager.state(), down)
         } else {
             return Ok(ids);
         };
@@ -93,6 +93,17 @@ async fn await_first_service(manager: &Manager, ids: &[GroupId]) -> bool {
     manager.wait_until_zero(count).await
 }
 
+/// Copies that are alone at their site serve only once they have heard every witness.
+fn awaited_for_service(state: &State, down: Option<Site>) -> Vec<String> {
+    let silent = Vec::from_iter(versions::silent_witnesses(state).filter(|_| down.is_some()));
+    match silent.is_empty() {
+        true => vec!["its nodes to reach each other and the witness".to_owned()],
+        false => {
+            vec![format!("{} (while a site is down, every witness is needed)", silent.join(", "))]
+        }
+    }
+}
+
 /// Rolls back the creation of these groups, except for any that has been given volumes meanwhile.
 pub(crate) async fn undo(manager: &Manager, ids: Vec<GroupId>) -> Result<(), Error> {
     let delete_group = move |state: &State| {
@@ -115,6 +126,10 @@ fn check(state: &State, groups: &[NewGroup], options: GroupOptions) -> Result<()
         let configured = state.fleet.in_service(site).count();
         if configured < needed {
             return Err(Error::TooFewNodes { site, needed, configured });
+        }
+        let encrypting = encryption::nodes_for_new_shards(state, site).count();
+        if encrypting < needed {
+            return Err(Error::TooFewEncrypt { site, needed, encrypting });
         }
     }
     Ok(())
@@ -174,7 +189,7 @@ fn missing_processes(state: &State, options: GroupOptions) -> Vec<String> {
     let (mut missing, down) = (Vec::new(), state.site_that_is_down());
     for site in Site::BOTH.into_iter().filter(|site| down != Some(*site)) {
         let (heard, silent): (Vec<_>, Vec<_>) =
-            state.fleet.in_service(site).partition(|node| state.is_open(node.id));
+            encryption::nodes_for_new_shards(state, site).partition(|node| state.is_open(node.id));
         if heard.len() < nodes_per_site(options) {
             missing.extend(silent.iter().map(|node| match state.is_under_maintenance(node.id) {
                 true => format!("{} (under maintenance)", node.name),

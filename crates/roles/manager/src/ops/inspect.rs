@@ -64,7 +64,10 @@ pub(crate) fn status(state: &State) -> Status {
     let mut served_at_one_site = guests::served_at_one_site(state);
     served_at_one_site.retain(|volume| !named.contains(volume));
     let nodes_that_encrypt = |does| {
-        let nodes = state.fleet.present().filter(|it| state.reports.encrypts(it.id) == Some(does));
+        let nodes = state
+            .fleet
+            .present()
+            .filter(|it| crate::rules::encryption::encrypts(state, it.id) == Some(does));
         nodes.map(|node| node.name.clone()).collect()
     };
     Status {
@@ -84,6 +87,7 @@ pub(crate) fn status(state: &State) -> Status {
         attached_at_one_site,
         attached_at_unknown_site,
         served_at_one_site,
+        guests: guests::troubled(state),
         anonymous_writes_at: state.gateways_with(twinsite_api::sync::AnonymousWrites::Allowed),
         roles: roles(state),
     }
@@ -312,6 +316,7 @@ fn volume_view(
         holders,
         fenced: refused.into_iter().chain(barred).collect(),
         clone_of: group.origin_of(volume).map(|(of, at)| format!("{}@{}", of.name, at.name)),
+        labels: volume.labels.clone(),
         limit: volume.limit,
         pending: volume.is_pending(),
         given_up: restores::is_given_up(state, group, volume),

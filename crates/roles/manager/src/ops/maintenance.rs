@@ -12,7 +12,7 @@ use crate::catalog::{Edit, Record, Window};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::maintenance::{resolve, risk, why_not_back};
+use crate::rules::maintenance::{require_valid_certificates, resolve, risk, why_not_back};
 use crate::state::{REPORT_TTL, State};
 
 const SECONDS: std::ops::RangeInclusive<u64> = 1..=30 * 24 * 3600;
@@ -36,6 +36,7 @@ pub(crate) async fn begin(
     }
     let processes = {
         let state = manager.state();
+        require_valid_certificates(&state)?;
         resolve(&state, &inspect::roles(&state), &targets)?
     };
     if dry_run {

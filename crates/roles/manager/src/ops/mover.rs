@@ -28,6 +28,7 @@ pub(crate) async fn run(manager: Manager, repair_after: Duration) {
         manager.state().review_traffic();
         manager.state().review_growth();
         manager.state().review_link();
+        manager.state().review_cut_pairs();
         manager.state().order_probes();
         match manager.edit(|state| Ok(plan(state))).await {
             Ok(planned) if planned.moves.is_empty() && !planned.is_balanced => {}
@@ -75,6 +76,7 @@ fn record_moves(state: &mut State, planned: MovePlan) {
             MoveReason::Repair => "is lost",
             MoveReason::Drain => "is leaving service",
             MoveReason::NoRoom => "has no room for it",
+            MoveReason::CutOff => "cannot reach the other site's copy",
             MoveReason::SharedHost => "is on the same machine as the site's other copy",
             MoveReason::LostBlocks => "would not get the blocks that the members have lost",
             MoveReason::Balance => "is a worse place for it",

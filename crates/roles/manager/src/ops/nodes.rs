@@ -13,7 +13,7 @@ use crate::catalog::{Edit, Node, Record};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{relocation, spare, unlisted};
+use crate::rules::{encryption, relocation, spare, unlisted};
 use crate::state::{Moment, REPORT_TTL, State};
 
 /// The copies that one node holds, summed over all groups.
@@ -130,14 +130,14 @@ pub(crate) async fn drain(manager: Manager, name: Name) -> Result<Nodes, Error> 
         {
             return Err(Error::UnlistedVolumes(it.group.name));
         }
-        let others = state.fleet.in_service(node.site).filter(|other| other.id != node.id);
-        let others = others.filter(|other| !state.failure_detector.is_lost(other.id)).count();
+        let others = encryption::successors(state, &node).count();
         for group in state.wanted.groups().filter(|group| group.is_placed_on(node.id)) {
             let needed =
                 group.first_placements().filter(|placement| placement.site == node.site).count();
             if needed > others {
                 let (group, site) = (group.name.clone(), node.site);
-                return Err(Error::NowhereToGo { node: name, group, site, needed });
+                let kind = encryption::kind_needed(state, node.id);
+                return Err(Error::NowhereToGo { node: name, group, site, needed, kind });
             }
         }
         Ok(Node { duty: AdminState::Draining, ..node })

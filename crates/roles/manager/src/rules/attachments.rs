@@ -6,6 +6,7 @@ use twinsite_api::Name;
 use twinsite_protocol::types::fence::{NameHash, Revocations};
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 
+use super::scopes::Bearer;
 use crate::catalog::{Group, HostSet, Volume};
 use crate::state::State;
 
@@ -28,11 +29,28 @@ pub(crate) fn detach(
     was_attached
 }
 
+/// Detaches `host` even if it is not attached, since a gateway may serve a volume that was never attached
+/// to it. Returns false if it was out already.
+pub(crate) fn fence(
+    state: &State,
+    gateways: &HashMap<String, Site>,
+    volume: &mut Volume,
+    host: &Name,
+) -> bool {
+    if !volume.was_ever_detached_from(host) {
+        attach(state, volume, host);
+    }
+    detach(state, gateways, volume, host)
+}
+
 /// A gateway dates an attachment by the host's last detachment, and the log refuses a date that it
 /// lacks. So a detachment that only a gateway remembers is sent to the log, and the next follows it.
 fn follow_gateways(state: &State, volume: &mut Volume, host: &Name) {
     let name = NameHash::of(host.as_str());
-    let heard = state.directories.last_detachment(volume.spec.id, name);
+    let counts = |id| {
+        Some(Bearer::new(state, id)).is_some_and(|it| it.is_unlimited() || it.stands_for(host))
+    };
+    let heard = state.directories.last_detachment(volume.spec.id, name, counts);
     if heard > volume.fence.revoked.last_detachment(name) {
         volume.fence.revoked.merge(&Revocations::of_detachment(name, heard));
         volume.fence_pending = true;
@@ -45,19 +63,21 @@ pub(super) fn recover(state: &State, group: &Group) -> Option<Group> {
     let mut found = Vec::new();
     for (at, volume) in group.volumes.iter().enumerate().filter(|(_, it)| !it.unconfirmed) {
         let answers = || state.directories.attached(volume.spec.id);
-        for (gateway, hosts) in answers() {
-            let forgotten = hosts.iter().filter(|(host, epoch)| {
+        for (gateway, (hosts, pass)) in answers() {
+            let bearer = Bearer::new(state, gateway);
+            let shown = bearer.believed((group.key, volume.spec.id), hosts, pass.as_ref());
+            let forgotten = shown.filter(|(host, epoch)| {
                 let name = NameHash::of(host.as_str());
-                let heard = state.directories.last_detachment(volume.spec.id, name);
-                volume.has_forgotten(host, **epoch)
+                let heard = state.directories.last_detachment(volume.spec.id, name, |_| true);
+                volume.has_forgotten(host, *epoch)
                     && !volume.hosts.contains_key(*host)
                     && volume.fence.revoked.last_detachment(name) <= heard
             });
             let believed = forgotten.filter(|(host, epoch)| {
                 state.name_of(Peer::Gateway(gateway)) == host.as_str()
-                    || answers().filter(|(_, it)| it.get(*host) == Some(*epoch)).count() > 1
+                    || answers().filter(|(_, it)| it.0.get(*host) == Some(epoch)).count() > 1
             });
-            found.extend(believed.map(|(host, epoch)| (at, host.clone(), *epoch)));
+            found.extend(believed.map(|(host, epoch)| (at, host.clone(), epoch)));
         }
     }
     let is_due = !found.is_empty() && super::revisions::is_current(state, group);
@@ -96,22 +116,31 @@ pub(crate) fn current(state: &State, set: &HostSet) -> HostSet {
     current
 }
 
-/// The sets as new volumes inherit them.
-pub(crate) struct Inheritance(Vec<HostSet>);
+/// The sets and the groups' fences, as new volumes inherit them.
+pub(crate) struct Inheritance<'a> {
+    state: &'a State,
+    sets: Vec<HostSet>,
+    gateways: HashMap<String, Site>,
+}
 
-impl Inheritance {
-    pub(crate) fn of(state: &State) -> Inheritance {
-        Inheritance(state.host_sets.values().map(|set| current(state, set)).collect())
+impl Inheritance<'_> {
+    pub(crate) fn of(state: &State) -> Inheritance<'_> {
+        let sets = state.host_sets.values().map(|set| current(state, set)).collect();
+        Inheritance { state, sets, gateways: super::gateways::sites(state) }
     }
 
     /// A deleted volume does not return to a host that was detached from it.
-    pub(crate) fn pass_to(&self, group: GroupId, volume: &mut Volume) {
-        for host in hosts_of_sets(&self.0, group) {
+    pub(crate) fn pass_to(&self, group: &Group, volume: &mut Volume) {
+        for host in hosts_of_sets(&self.sets, group.id) {
             let was_attached =
                 volume.deleted.as_ref().is_none_or(|it| it.reattached.contains(host));
-            if was_attached || !volume.was_ever_detached_from(host) {
+            let may_return = was_attached || !volume.was_ever_detached_from(host);
+            if may_return && !group.fenced_hosts.contains(host) {
                 volume.attach(host.clone());
             }
+        }
+        for host in &group.fenced_hosts {
+            fence(self.state, &self.gateways, volume, host);
         }
     }
 }

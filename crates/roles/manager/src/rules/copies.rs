@@ -5,7 +5,7 @@ use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::layout::Placement;
 
 use super::health::GroupHealth;
-use super::relocation;
+use super::{encryption, relocation};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::state::State;
@@ -39,8 +39,13 @@ fn add_copies(state: &State, group: &mut Group) -> Result<(), Error> {
         (relocation::placer(state), Vec::from_iter(state.reports.former(group)));
     for first in Vec::from_iter(group.first_placements()) {
         let bytes = state.used_by_placements(group, first.node);
-        let node = (placer.place_sibling(group, first, bytes, &former))
-            .ok_or_else(|| Error::NoNodeForCopy { group: group.name.clone(), site: first.site })?;
+        let node = (placer.place_sibling(group, first, bytes, &former)).ok_or_else(|| {
+            Error::NoNodeForCopy {
+                group: group.name.clone(),
+                site: first.site,
+                kind: encryption::kind_needed(state, first.node),
+            }
+        })?;
         let beside = |it: Placement| Placement { node: node.with_lane(it.node.lane()), ..it };
         let new = Vec::from_iter(group.placements_on(first.node).map(beside));
         group.placements.extend(new);

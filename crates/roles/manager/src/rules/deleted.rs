@@ -53,7 +53,12 @@ pub(super) fn list_survivors(state: &State, group: &Group) -> Option<Group> {
 /// catalog that has been tampered with says so, since a purge is recorded once the shard has carried it out.
 pub(super) fn list_locked(state: &State, group: &Group) -> Option<Group> {
     let (mut next, now) = (None::<Group>, state.agreed_date());
+    let present = state.config(group.id).map(|it| it.id.timeline);
     for copy in state.reports.serving_copies(group.id).filter(|it| !it.locks.is_empty()) {
+        // The last report of a lost survivor has the locks that its promotion has given up.
+        if copy.config.as_ref().is_some_and(|it| Some(it.id.timeline) < present) {
+            continue;
+        }
         let ids = group.deleted_volumes.iter().map(|it| it.0);
         let locked = ids.filter(|id| copy.lock_of_volume(*id) > Some(now));
         for &(id, size) in locked.filter_map(|id| copy.volumes.iter().find(|it| it.0 == id)) {

@@ -33,6 +33,9 @@ pub(crate) fn of(state: &State) -> Vec<ProcessFault> {
     };
     let all_work = Site::BOTH
         .map(|site| state.fleet.present().filter(|it| it.site == site).all(|it| is_working(it.id)));
+    let statuses = state.reports.gateway_statuses(state.now);
+    let serves_unattached =
+        Vec::from_iter(statuses.filter(|it| it.1.status.serves_unattached).map(|it| it.0));
     for (peer, process) in state.metrics.processes().filter(|(_, it)| it.is_fresh(state.now)) {
         let is_cut_off = matches!(peer, Peer::Gateway(_))
             && process.misses_own_site()
@@ -40,9 +43,13 @@ pub(crate) fn of(state: &State) -> Vec<ProcessFault> {
         let has_slow_disk = matches!(peer, Peer::Node(node)
             if is_working(node) && state.reports.disk(node).is_some_and(|disk| disk.is_slow));
         let certificate = state.reports.certificates.get(&peer);
+        let is_out_of_scope = matches!(peer, Peer::Gateway(id) if serves_unattached.contains(&id)
+            && !super::scopes::Bearer::new(state, id).is_unlimited());
         let kinds = [
+            (FaultKind::BeyondScope, is_out_of_scope),
             (FaultKind::RequestsFail, process.fails_requests(state.now)),
-            (FaultKind::UnknownNode, process.latest.misses_unknown_node),
+            // While a node is down, that may be the one that has never been reached.
+            (FaultKind::UnknownNode, process.latest.misses_unknown_node && all_work == [true; 2]),
             (FaultKind::CertificateExpired, certificate.is_some_and(|it| it.expires <= today)),
             (FaultKind::OwnSiteUnreachable, is_cut_off),
             (FaultKind::SlowDisk, has_slow_disk),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use twinsite_api::Name;
+use twinsite_api::admin::GuestView;
 use twinsite_api::sync::GatewayStatus;
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::fence::{NameHash, Tenant};
@@ -20,6 +21,18 @@ fn holders<'a>(
 ) -> impl Iterator<Item = &'a Tenant> + use<'a> {
     let seats = statuses.get(&volume.spec.id).copied().into_iter().flat_map(|it| &it.seats);
     seats.filter_map(|seat| seat.holder.as_ref())
+}
+
+/// The guests that do not work, as the gateways that are heard report them.
+pub(crate) fn troubled(state: &State) -> Vec<GuestView> {
+    let reports = state.reports.gateway_statuses(state.now);
+    let guests = reports.flat_map(|(id, it)| it.status.guests.iter().map(move |guest| (id, guest)));
+    Vec::from_iter(guests.map(|(gateway, guest)| GuestView {
+        name: guest.name.clone(),
+        gateway: state.name_of(Peer::Gateway(gateway)),
+        trouble: guest.obstacle.trouble,
+        volume: guest.obstacle.volume.clone(),
+    }))
 }
 
 /// The gateways that report the volume as open.

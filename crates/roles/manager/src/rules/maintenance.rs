@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use twinsite_api::admin::{MaintenanceRisk, RoleKind, RoleView, Roles};
+use twinsite_api::admin::{FaultKind, MaintenanceRisk, RoleKind, RoleView, Roles};
+use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 use twinsite_protocol::types::layout::{Placement, WhenStale};
 
 use super::health::GroupHealth;
-use super::{gateways, guests, takeover};
+use super::{faults, gateways, guests, takeover};
 use crate::catalog::Group;
 use crate::error::Error;
 use crate::state::State;
@@ -56,6 +57,16 @@ fn is_among(state: &State, processes: &Processes, node: NodeId) -> bool {
 
 fn has_witness(processes: &Processes) -> bool {
     processes.values().any(|kind| *kind == RoleKind::Witness)
+}
+
+/// Open connections outlive a certificate, so a group can be in sync although nobody could return to it.
+pub(crate) fn require_valid_certificates(state: &State) -> Result<(), Error> {
+    let faults = faults::of(state);
+    let expired = faults.iter().filter(|it| it.kind == FaultKind::CertificateExpired);
+    match some_of(expired.map(|it| it.name.as_str())) {
+        names if names.is_empty() => Ok(()),
+        names => Err(Error::ExpiredBeforeMaintenance(names)),
+    }
 }
 
 /// A process that is under maintenance already counts as stopped, even if it still runs.

@@ -192,6 +192,7 @@ fn a_gateway_that_has_missed_a_forgotten_renaming_keeps_no_name_in_use() {
     let (id, shard) = (group.id, twinsite_protocol::types::ids::ShardIndex(0));
     let volume = group.add_volume(name("v"), shard, 512);
     let listing = |volume: &Volume| Listing {
+        pass: None,
         address: VolumeAddress { group: id, shard, volume: volume.spec.id },
         placements: Vec::new(),
         revision: 1,

@@ -9,8 +9,8 @@ use std::time::Duration;
 use twinsite_protocol::types::ids::GroupId;
 
 use super::{
-    deleted, fences, gateways, nvme, relocation, restores, revisions, rollback, snapshots,
-    versions, volumes,
+    deleted, encryption, fences, gateways, nvme, relocation, restores, revisions, rollback,
+    snapshots, versions, volumes,
 };
 use crate::catalog::{Edit, Group, Key, LastKnown, Record};
 use crate::state::State;
@@ -25,6 +25,7 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
         .chain(versions::edits(state))
         .chain(gateways::edit(state))
         .chain(nvme::portals(state))
+        .chain(encryption::edit(state))
         .chain(last_known_states(state))
         .chain(state.history.edits())
         .collect();

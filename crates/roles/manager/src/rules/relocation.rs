@@ -18,7 +18,7 @@ use twinsite_protocol::types::layout::Placement;
 use super::health::GroupHealth;
 use super::placement::moves::{Move, MoveReason};
 use super::placement::{NodeInfo, Placer};
-use super::{capacity, revisions};
+use super::{capacity, encryption, revisions};
 use crate::catalog::Group;
 use crate::clock;
 use crate::state::{REPORT_TTL, State};
@@ -49,12 +49,14 @@ pub(crate) fn placer_without(state: &State, down: Option<Site>) -> Placer {
                 .saturating_sub(claims.get(&node.id).map_or(0, |it| it.resync_bytes)),
             used_bytes: claims.get(&node.id).map_or(0, |it| it.used_bytes),
             short_of_room: disk.free_bytes < disk.capacity_bytes / FREE_PARTS_MIN,
+            encrypts: encryption::surely_encrypts(state, node.id),
             unreached: state.is_unreached(node.id),
             open: state.is_open(node.id)
                 || down == Some(node.site) && node.duty == AdminState::InService,
         }
     });
     let mut placer = Placer::new(infos.collect(), state.loads());
+    placer.encrypts_new_shards = Site::BOTH.map(|site| encryption::is_used_at(state, site));
     for group in state.wanted.groups() {
         let config = state.config(group.id);
         let has_been_in =
@@ -140,8 +142,10 @@ pub(crate) fn moves(state: &State) -> Vec<(Group, Vec<Move>)> {
         let former: Vec<_> = state.reports.former(original).collect();
         // A node whose placement moved earlier in this pass still holds its copy, so exclude it
         // too.
-        let former =
+        let mut former =
             [former, original.placements.iter().map(|placement| placement.node).collect()].concat();
+        let kept_out = state.kept_out_by(original, placement.node);
+        former.extend(kept_out.into_iter().flat_map(|it| state.cut_pairs.cut_from(it)));
         let back = group.placements_on(placement.node).find_map(|it| predecessor(state, group, it));
         let step = match (back.filter(|_| reason != MoveReason::Balance), reason) {
             (Some(to), _) if !has_lanes_for(state, group, placement.node, to) => None,
@@ -316,6 +320,7 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
         state.rebalancing
             || group.is_moving()
             || group.placements.iter().any(|it| state.growth.is_starved(state.now, it.node))
+            || group.placements.iter().any(|it| state.cut_pairs.has_source(it.node))
             || group.placements.iter().any(|placement| shares_host(state, group, *placement))
             || any_is_leaving && group.placements.iter().any(|it| is_leaving(state, it.node))
     };
@@ -341,7 +346,12 @@ fn move_candidates(state: &State) -> Vec<(MoveReason, &Group, Placement)> {
                 let shared_host = (shares_host(state, group, placement)
                     && health.is_fully_in_sync())
                 .then_some(MoveReason::SharedHost);
-                must_go.or(is_stuck.then_some(MoveReason::NoRoom)).or(balance).or(shared_host)
+                let cut_off = state.kept_out_by(group, placement.node).map(|_| MoveReason::CutOff);
+                must_go
+                    .or(is_stuck.then_some(MoveReason::NoRoom))
+                    .or(cut_off)
+                    .or(balance)
+                    .or(shared_host)
             };
             move_candidates.extend(group.first_placements().filter_map(|first| {
                 // A shard that is still being added says nothing of the members beside it.

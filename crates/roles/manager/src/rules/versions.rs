@@ -9,7 +9,7 @@ use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::version::{ROUTE, Version};
 
-use super::gateways;
+use super::{encryption, gateways, scopes};
 use crate::catalog::{Edit, Node, Record, Roster};
 use crate::error::Error;
 use crate::state::{KnownVersions, Moment, REPORT_TTL, State};
@@ -73,6 +73,12 @@ pub(crate) fn processes(state: &State, since: Moment) -> Vec<ProcessBuild> {
     all
 }
 
+/// The names of the witnesses that the deployment is known to have, and that are not heard.
+pub(crate) fn silent_witnesses(state: &State) -> impl Iterator<Item = String> {
+    let is_heard = |id| state.reports.witnesses(state.now).any(|it| it == (id, true));
+    roster(state).witnesses.into_iter().filter(move |(id, _)| !is_heard(*id)).map(|(_, name)| name)
+}
+
 /// The catalog's roster, and those who have been heard since.
 fn roster(state: &State) -> Roster {
     let KnownVersions { own_name, roster, calls, other_managers, .. } = &state.versions;
@@ -83,6 +89,7 @@ fn roster(state: &State) -> Roster {
         }
     }
     roster.revoked.extend(state.revoked.names());
+    roster.scopes = scopes::to_save(state);
     // A lone manager is left out, so that it can be given another name.
     roster.managers.extend(other_managers.iter().flat_map(|it| [it.0.clone(), own_name.clone()]));
     state.failure_detector.once_lost().into_iter().for_each(|it| roster.lost_nodes.clone_from(it));
@@ -161,7 +168,13 @@ pub(crate) fn finalize(
     let mut roster = roster(state);
     roster.witnesses.retain(|_, name| !without.contains(name));
     roster.managers.retain(|name| !without.contains(name));
-    Ok(([Record::Version(newest), Record::Roster(roster)].map(Edit::Put).into(), Some(newest)))
+    if state.versions.recorded < Some(Version::TAGGED) && newest >= Version::TAGGED {
+        roster.scopes.merge(&scopes::inherited(state));
+    }
+    let mut records = vec![Record::Version(newest), Record::Roster(roster)];
+    // It is known now that the nodes which stay down do not encrypt.
+    records.extend((newest >= Version::TAGGED).then(|| encryption::record(state)));
+    Ok((records.into_iter().map(Edit::Put).collect(), Some(newest)))
 }
 
 /// A backup proves that its version has been in force, whatever the catalog now says.

@@ -6,9 +6,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use twinsite_api::Name;
 use twinsite_api::sync::{Listing, NamespaceIds};
 use twinsite_protocol::types::fence::{AttachmentEpoch, Detachment, NameHash, Revocations};
-use twinsite_protocol::types::ids::{GatewayId, GroupId, VolumeId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, GroupKey, VolumeId};
+use twinsite_protocol::types::scope::Pass;
 
+use super::State;
 use super::wanted::Wanted;
+use crate::rules::scopes::Bearer;
 
 /// No attachment with this epoch or a higher one is adopted. Detachments raise the epoch, and a
 /// copy's status is valid only below twice this value.
@@ -27,7 +30,7 @@ pub(crate) struct Directories {
     /// From each gateway's latest answer, the names that the catalog did not give to the same volume.
     unlisted: BTreeMap<GatewayId, HashMap<Name, Listing>>,
     /// From the same answers, the attachments of listed volumes that the catalog lacked.
-    attached: BTreeMap<GatewayId, HashMap<VolumeId, Hosts>>,
+    attached: BTreeMap<GatewayId, HashMap<VolumeId, (Hosts, Option<Pass>)>>,
     /// From the same answers, the ended attachments of each volume that has any.
     revoked: BTreeMap<GatewayId, HashMap<VolumeId, Revocations>>,
     /// From the same answers, the ids of namespaces that the catalog lacked.
@@ -35,7 +38,7 @@ pub(crate) struct Directories {
 }
 
 /// The same entries, by volume.
-pub(crate) struct Recollections<'a>(HashMap<VolumeId, Vec<(&'a Name, &'a Listing)>>);
+pub(crate) struct Recollections<'a>(HashMap<VolumeId, Vec<(GatewayId, &'a Name, &'a Listing)>>);
 
 type Hosts = BTreeMap<Name, AttachmentEpoch>;
 
@@ -79,7 +82,8 @@ impl Directories {
             listing
                 .hosts
                 .retain(|host, epoch| *epoch < EPOCH_BOUND && volume.has_forgotten(host, *epoch));
-            attached.extend((!listing.hosts.is_empty()).then_some((volume.spec.id, listing.hosts)));
+            let Listing { hosts, pass, .. } = listing;
+            attached.extend((!hosts.is_empty()).then_some((volume.spec.id, (hosts, pass))));
         }
         self.unlisted.insert(gateway, unlisted);
         self.attached.extend((!attached.is_empty()).then_some((gateway, attached)));
@@ -107,7 +111,10 @@ impl Directories {
     }
 
     /// The volume's attachments that gateways had while the catalog did not.
-    pub(crate) fn attached(&self, volume: VolumeId) -> impl Iterator<Item = (GatewayId, &Hosts)> {
+    pub(crate) fn attached(
+        &self,
+        volume: VolumeId,
+    ) -> impl Iterator<Item = (GatewayId, &(Hosts, Option<Pass>))> {
         self.attached.iter().filter_map(move |(gateway, all)| Some((*gateway, all.get(&volume)?)))
     }
 
@@ -121,17 +128,27 @@ impl Directories {
         self.unlisted.values().flat_map(HashMap::values)
     }
 
-    /// The last detachment of `name` from the volume that a gateway has heard of.
-    pub(crate) fn last_detachment(&self, volume: VolumeId, name: NameHash) -> Detachment {
-        let heard =
-            self.revoked.values().filter_map(|it| Some(it.get(&volume)?.last_detachment(name)));
+    /// The last detachment of `name` from the volume that a gateway which `counts` has heard of.
+    pub(crate) fn last_detachment(
+        &self,
+        volume: VolumeId,
+        name: NameHash,
+        counts: impl Fn(GatewayId) -> bool,
+    ) -> Detachment {
+        let heard = self
+            .revoked
+            .iter()
+            .filter_map(|(id, it)| Some((*id, it.get(&volume)?.last_detachment(name))));
+        let heard = heard.filter(|(id, it)| it.0 > 0 && counts(*id)).map(|it| it.1);
         heard.filter(|it| it.0 < EPOCH_BOUND.0).max().unwrap_or_default()
     }
 
     pub(crate) fn by_volume(&self) -> Recollections<'_> {
         let mut volumes = HashMap::<_, Vec<_>>::new();
-        for (name, listing) in self.unlisted.values().flatten() {
-            volumes.entry(listing.address.volume).or_default().push((name, listing));
+        for (id, directory) in &self.unlisted {
+            for (name, listing) in directory {
+                volumes.entry(listing.address.volume).or_default().push((*id, name, listing));
+            }
         }
         Recollections(volumes)
     }
@@ -156,17 +173,20 @@ impl<'a> Recollections<'a> {
     }
 
     /// The volume's latest attachment to each host. Some of them may have been revoked.
-    pub(crate) fn hosts(&self, volume: VolumeId) -> Hosts {
+    pub(crate) fn hosts(&self, state: &State, key: GroupKey, volume: VolumeId) -> Hosts {
         let mut hosts = Hosts::new();
-        let all = self.of(volume).flat_map(|(_, listing)| &listing.hosts);
-        for (host, epoch) in all.filter(|(_, epoch)| **epoch < EPOCH_BOUND) {
-            let latest = hosts.entry(host.clone()).or_default();
-            *latest = (*latest).max(*epoch);
+        for (id, _, listing) in self.0.get(&volume).into_iter().flatten() {
+            let gateway = Bearer::new(state, *id);
+            let believed = gateway.believed((key, volume), &listing.hosts, listing.pass.as_ref());
+            for (host, epoch) in believed.filter(|(_, epoch)| *epoch < EPOCH_BOUND) {
+                let latest = hosts.entry(host.clone()).or_default();
+                *latest = epoch.max(*latest);
+            }
         }
         hosts
     }
 
     fn of(&self, volume: VolumeId) -> impl Iterator<Item = (&'a Name, &'a Listing)> {
-        self.0.get(&volume).into_iter().flatten().copied()
+        self.0.get(&volume).into_iter().flatten().map(|it| (it.1, it.2))
     }
 }

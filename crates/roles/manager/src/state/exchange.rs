@@ -1,6 +1,7 @@
 //! Merges the calls of nodes, gateways and witnesses into the state, and selects the orders for
 //! each.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -24,12 +25,13 @@ use twinsite_protocol::types::version::Version;
 use twinsite_protocol::witness::Recollection;
 
 use super::State;
-use super::orders::Reminders;
+use super::orders::{Orders, Reminders};
 use super::report_cache::too_much;
 use super::reports::GatewayCall;
 use crate::catalog::Node;
 use crate::clock;
 use crate::error::Error;
+use crate::rules::scopes::Bearer;
 
 /// The manager's handling of one kind of process in the sync protocol.
 pub(crate) trait Role: 'static {
@@ -211,8 +213,11 @@ impl Role for Gateways {
         if state.directories.awaited.contains(&id) {
             return (Vec::new(), version);
         }
-        let feed = &state.orders.gateways;
-        (feed.since(version).cloned().collect(), feed.version())
+        let Orders { gateways: feed, gateways_resent, gateway_resent, .. } = &state.orders;
+        let resent = gateway_resent.get(&id).copied().unwrap_or(0).max(gateways_resent.0);
+        let gateway = LazyCell::new(|| Bearer::new(state, id));
+        let orders = feed.since(if version < resent { 0 } else { version });
+        (orders.map(|it| gateway.fit(it.clone())).collect(), feed.version())
     }
 }
 

@@ -32,8 +32,16 @@ const LIMIT_MIN: f64 = 16384.0;
 /// A volume that writes this much of the limit is taken to want more.
 const AT_LIMIT: f64 = 0.8;
 
-/// How much the limit rises in each period in which resync does not fill the link.
+/// The most that the limit rises in one period. It ends once it is twice what all hosts write.
 const EASING: f64 = 1.2;
+
+/// What hosts have queued would flood the link, and time out. So they go on being held to what the link carries,
+/// for up to this many times as long as they were slowed. That is enough for hosts that fill nine tenths of it.
+const CATCH_UP_TIMES: u32 = 10;
+
+/// They may write this much more, in case the link has been underrated. Below the second they have caught up.
+const PROBING: f64 = 1.05;
+const CAUGHT_UP: f64 = 0.93;
 
 /// The sums over the resyncs from one site to the other, and over that site's hosts, in one period.
 #[derive(Default)]
@@ -72,6 +80,10 @@ struct Direction {
     carries: Option<f64>,
     /// For each volume.
     limit: Option<f64>,
+    /// The rate that a volume is reported with, if it has been at the limit all along.
+    at_limit: Option<f64>,
+    /// For how long the limit may outlast the need for it.
+    catch_up: Duration,
 }
 
 #[derive(Default)]
@@ -110,16 +122,33 @@ impl Direction {
             self.carries = Some(known.map_or(carried, |old| smooth(old, carried)));
         }
         let load = self.mirrored + self.dirtied;
-        self.limit = match (share, self.carries) {
-            (None, _) => None,
-            _ if self.left == 0 => None,
-            (Some(share), Some(carries)) if self.full_for > 1 && load > 0.0 => {
-                let allowed = self.written * (1.0 - share) * carries / load;
-                even_limit(sample.writes, self.limit, allowed)
-            }
-            // Something else holds resync back, and slower hosts would not help it.
-            _ => self.limit.map(|limit| limit * EASING).filter(|it| *it < 2.0 * self.written),
+        self.at_limit = self.limit.map(|it| it.min(smooth(self.at_limit.unwrap_or(it), it)));
+        if self.limit.is_some() && self.left == 0 {
+            self.carries = self.carries.map(|it| it.max(self.mirrored));
+        }
+        let Some((share, carries)) = share.zip(self.carries) else {
+            (self.limit, self.catch_up) = Default::default();
+            return;
         };
+        let allowed = if self.full_for > 1 && self.left > 0 && load > 0.0 {
+            Some(self.written * (1.0 - share) * carries / load)
+        } else {
+            // The resync has ended, or something else holds it back, and slower hosts would not help it.
+            self.catch_up = self.catch_up.saturating_sub(span);
+            (!self.catch_up.is_zero()).then_some(PROBING * carries)
+        };
+        let needed = allowed.and_then(|it| even_limit(sample.writes, self.at_limit, it));
+        let eased = self.limit.map(|limit| limit * EASING);
+        self.limit = match needed {
+            Some(needed) => Some(eased.map_or(needed, |eased| eased.min(needed))),
+            None if !self.catch_up.is_zero() && self.written >= CAUGHT_UP * carries => self.limit,
+            None => eased.filter(|it| *it < 2.0 * self.written),
+        };
+        if self.limit.is_none() {
+            self.catch_up = Duration::ZERO;
+        } else if needed.is_some() && self.full_for > 1 {
+            self.catch_up += span * CATCH_UP_TIMES;
+        }
     }
 
     /// `rate` is the link's.
@@ -269,6 +298,48 @@ mod tests {
             (vec![2, 8, 30, 42], 5),
             "the link is not full"
         );
+    }
+
+    /// Hosts go on asking for these megabytes a second, during a resync of a minute and afterwards. The link
+    /// carries 100, of which the resync finds only 85. Returns when they are free again, and what they then have queued.
+    fn catch_up(wanted: &[f64]) -> (u64, u64) {
+        let mut direction = Direction::default();
+        let mut seen = Vec::from_iter(wanted.iter().map(|it| it.min(80.0) * MB));
+        let mut queued = vec![0.0; wanted.len()];
+        for second in 0.. {
+            let limit = direction.limit.unwrap_or(f64::MAX);
+            queued.iter_mut().zip(wanted).for_each(|(queued, wanted)| *queued += wanted * MB);
+            let offered: f64 = queued.iter().map(|it| limit.min(*it)).sum();
+            let fits = (if second < 60 { 84.0 } else { 100.0 } * MB / offered).min(1.0);
+            for (queued, seen) in queued.iter_mut().zip(&mut seen) {
+                let rate = limit.min(*queued) * fits;
+                (*queued, *seen) = (*queued - rate, rate + (*seen - rate) * decay(PERIOD));
+            }
+            if second > 60 && direction.limit.is_none() {
+                return (second, (queued.iter().sum::<f64>() / MB) as u64);
+            }
+            let (mirrored, is_resyncing) = (seen.iter().sum(), second < 60);
+            let sample = Sample {
+                left: u64::from(is_resyncing),
+                copied: (85.0 * MB - mirrored) as u64,
+                fills_link: is_resyncing,
+                mirrored,
+                writes: seen.clone(),
+                ..Sample::default()
+            };
+            direction.follow(sample, PERIOD, Some(0.5));
+        }
+        unreachable!()
+    }
+
+    #[test]
+    fn hosts_stay_under_a_limit_until_they_have_worked_off_their_queues_and_are_then_free() {
+        for wanted in [&[82.0][..], &[2.0, 8.0, 30.0, 42.0], &[8.2; 10]] {
+            let (free_after, queued) = catch_up(wanted);
+            assert!(queued == 0 && free_after < 300, "{wanted:?}: {queued} MB, {free_after} s");
+        }
+        let (free_after, _) = catch_up(&[1000.0]);
+        assert!(free_after < 700, "a host that never catches up is held for {free_after} s");
     }
 
     #[test]

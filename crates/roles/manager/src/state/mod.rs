@@ -3,6 +3,7 @@
 mod cap_shares;
 mod catalog_health;
 mod counted_time;
+mod cut_pairs;
 mod directories;
 mod empty_nodes;
 mod exchange;
@@ -49,6 +50,7 @@ use twinsite_api::sync::wire::RunId;
 use twinsite_api::sync::{Portals, Registration, Removals};
 use twinsite_identity::Revoked;
 use twinsite_protocol::types::ids::{GatewayId, GroupId, NodeId, Peer, Site};
+use twinsite_protocol::types::scope::Scopes;
 use twinsite_protocol::types::snapshot::LogDate;
 use twinsite_protocol::types::status::{Exposure, ReplicaState};
 use twinsite_protocol::types::time::WallTime;
@@ -83,6 +85,9 @@ pub(crate) struct State {
     pub removals: Removals,
     /// The same for revoked names. The manager's credential shares it, so it takes effect at once.
     pub revoked: Revoked,
+    /// The same for what the gateways may reach.
+    pub scopes: Scopes,
+    pub trusts_gateways: bool,
     pub wanted: wanted::Wanted,
     /// The groups that have a [`Record::Disregarded`].
     pub disregarded: BTreeMap<GroupId, Disregard>,
@@ -92,6 +97,8 @@ pub(crate) struct State {
     pub host_sets: BTreeMap<Name, HostSet>,
     pub registrations: BTreeMap<Name, Registration>,
     pub portals: Portals,
+    /// The catalog's [`Record::Encrypts`].
+    pub encrypts: BTreeMap<NodeId, bool>,
     pub maintenance: Maintenance,
     pub reports: Reports,
     pub orders: orders::Orders,
@@ -116,6 +123,7 @@ pub(crate) struct State {
     pub traffic: traffic::Traffic,
     pub usage: usage::Usage,
     pub growth: growth::Growth,
+    pub cut_pairs: cut_pairs::CutPairs,
     pub room: crate::rules::room::Rounds,
     pub writers: writers::Writers,
     unreached_since: BTreeMap<NodeId, Moment>,
@@ -139,6 +147,8 @@ impl State {
             versions: KnownVersions::default(),
             removals: Removals::default(),
             revoked: Revoked::default(),
+            scopes: Scopes::default(),
+            trusts_gateways: false,
             wanted: Default::default(),
             disregarded: BTreeMap::new(),
             saved_gateways: BTreeMap::new(),
@@ -146,6 +156,7 @@ impl State {
             host_sets: BTreeMap::new(),
             registrations: BTreeMap::new(),
             portals: Portals::new(),
+            encrypts: BTreeMap::new(),
             maintenance: Maintenance::default(),
             reports: Default::default(),
             orders: Default::default(),
@@ -165,6 +176,7 @@ impl State {
             traffic: Default::default(),
             usage: Default::default(),
             growth: Default::default(),
+            cut_pairs: Default::default(),
             room: Default::default(),
             writers: Default::default(),
             unreached_since: BTreeMap::new(),
@@ -252,10 +264,12 @@ impl State {
             }
             Edit::Put(Record::Version(version)) => {
                 self.versions.record(version);
+                self.orders.resend_to_gateways(None, self.now);
                 self.share_resync_cap();
             }
             Edit::Put(Record::Roster(roster)) => {
                 self.revoked.add(&roster.revoked);
+                self.take_scopes(&roster.scopes);
                 self.set_roster(roster);
             }
             Edit::Put(Record::Host(name, registration)) => {
@@ -266,7 +280,10 @@ impl State {
                 self.orders.list_portals(&portals);
                 self.portals = portals;
             }
-            Edit::Remove(Key::Version | Key::Roster | Key::Host(_) | Key::Portals) => {
+            Edit::Put(Record::Encrypts(nodes)) => self.encrypts = nodes,
+            Edit::Remove(
+                Key::Version | Key::Roster | Key::Host(_) | Key::Portals | Key::Encrypts,
+            ) => {
                 unreachable!("these are only replaced")
             }
             Edit::Put(Record::Gateways(gateways)) => self.set_gateways(gateways),
@@ -283,6 +300,16 @@ impl State {
             }
             Edit::Remove(Key::Event(number)) => self.history.mark_removed(number),
         }
+    }
+
+    /// A gateway whose scope changes needs other passes, and other hosts' secrets.
+    pub(crate) fn take_scopes(&mut self, scopes: &Scopes) {
+        for (id, _) in
+            scopes.gateways.iter().filter(|(id, it)| self.scopes.gateways.get(id) < Some(it))
+        {
+            self.orders.resend_to_gateways(Some(*id), self.now);
+        }
+        self.scopes.merge(scopes);
     }
 
     /// Also drops the last call of each gateway that has left the record.

@@ -13,7 +13,9 @@ use twinsite_api::sync::{
 };
 use twinsite_protocol::gateway::VolumeAddress;
 use twinsite_protocol::types::config::ConfigId;
-use twinsite_protocol::types::ids::{GroupId, Lane, NodeId, ShardIndex, VolumeId, WitnessId};
+use twinsite_protocol::types::ids::{
+    GatewayId, GroupId, Lane, NodeId, ShardIndex, VolumeId, WitnessId,
+};
 use twinsite_protocol::types::limit::VolumeLimits;
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
@@ -48,6 +50,9 @@ pub(crate) struct Orders {
     /// The highest lane of any node that has been given an order.
     last_lane: Lane,
     pub(super) gateways: Feed<Entry, GatewayOrder>,
+    /// A gateway gets all its orders again unless it has applied this version, which was made then, and its own.
+    pub gateways_resent: (u64, Moment),
+    pub(super) gateway_resent: HashMap<GatewayId, u64>,
     /// An order that names no witness is for them all.
     pub(super) witnesses: Feed<GroupId, (Option<WitnessId>, WitnessOrder)>,
     /// A witness is sent the last known states unless it has applied more than this version.
@@ -117,6 +122,7 @@ impl Orders {
                 logged_name: volume.fence.presence.named,
                 namespace: volume.namespace.map(|id| Namespace { id, size }),
                 admissions: volume.admissions.clone(),
+                pass: None,
             };
             let order = match self.is_listed(group.id, shard) && volume.former_names.is_empty() {
                 _ if volume.fence.presence.is_deleted() => {
@@ -138,6 +144,15 @@ impl Orders {
     pub(super) fn register(&mut self, host: &Name, registration: &Registration) {
         let order = GatewayOrder::Host(host.clone(), registration.clone());
         self.gateways.set(Entry::Host(host.clone()), order);
+    }
+
+    /// Has one gateway, or else each, get all its orders again.
+    pub(super) fn resend_to_gateways(&mut self, only: Option<GatewayId>, now: Moment) {
+        let version = self.gateways.skip_version();
+        match only {
+            Some(id) => _ = self.gateway_resent.insert(id, version),
+            None => self.gateways_resent = (version, now),
+        }
     }
 
     pub(super) fn list_portals(&mut self, portals: &Portals) {

@@ -126,8 +126,7 @@ impl State {
     /// The number of nodes that may be given placements, in the site that has fewer. All count in one that is `down`.
     pub(crate) fn open_nodes(&self, down: Option<Site>) -> usize {
         let open = |site| {
-            self.fleet
-                .in_service(site)
+            crate::rules::encryption::nodes_for_new_shards(self, site)
                 .filter(|it| down == Some(site) || self.is_open(it.id))
                 .count()
         };

@@ -13,6 +13,7 @@ use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::{
     GatewayId, GroupId, Lane, NodeId, Peer, Site, VolumeId, WitnessId,
 };
+use twinsite_protocol::types::scope::Scopes;
 use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus, Unsaved};
 use twinsite_protocol::util::tables::{Map, SmallVec};
 
@@ -52,6 +53,8 @@ pub(crate) struct Reports {
     pub removals: BTreeMap<Peer, (Moment, Removals)>,
     /// How many of the revoked names it had saved by that call.
     pub revocations: BTreeMap<Peer, usize>,
+    /// The revisions of the scopes that each has saved, added up.
+    pub scopes: BTreeMap<Peer, u128>,
     /// The list that each process has shown with a manager's signature, if it has anything new.
     pub(super) proven_removals: BTreeMap<Peer, Removals>,
     /// For each witness, its run and the last notice taken from it.
@@ -68,6 +71,10 @@ pub(crate) struct Certificate {
 pub(super) struct GatewayCall {
     pub at: Moment,
     pub directory_version: u64,
+}
+
+fn revisions_of(scopes: &Scopes) -> u128 {
+    scopes.gateways.values().map(|it| it.0).chain([scopes.enforcement.0]).map(u128::from).sum()
 }
 
 impl Reports {
@@ -114,6 +121,17 @@ impl Reports {
         in_reach.all(|(peer, _)| self.revocations.get(peer) >= Some(&count))
     }
 
+    pub(crate) fn hear_scopes(&mut self, peer: Peer, saved: Option<&Scopes>) {
+        self.scopes.insert(peer, saved.map_or(0, revisions_of));
+    }
+
+    /// Whether every reachable process has saved these.
+    pub(crate) fn all_have_scopes(&self, scopes: &Scopes, now: Moment) -> bool {
+        let wanted = revisions_of(scopes);
+        let mut in_reach = self.removals.iter().filter(|(_, (at, _))| is_recent(*at, now));
+        in_reach.all(|(peer, _)| self.scopes.get(peer) >= Some(&wanted))
+    }
+
     pub(crate) fn any_refuses(&self, node: NodeId) -> bool {
         self.removals.values().any(|(_, it)| it.get(node).is_some_and(|removal| removal.removed))
     }
@@ -131,11 +149,6 @@ impl Reports {
 
     pub(crate) fn disk(&self, node: NodeId) -> Option<DiskUse> {
         self.disks.get(&node).copied()
-    }
-
-    /// Whether the node encrypts what it stores, if it has reported.
-    pub(crate) fn encrypts(&self, node: NodeId) -> Option<bool> {
-        self.disk(node).map(|disk| disk.master_key.is_some())
     }
 
     /// How many lanes the node ran when it last reported. Every node has one.

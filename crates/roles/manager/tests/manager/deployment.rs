@@ -46,6 +46,8 @@ pub(crate) struct Deployment {
     pub gateway: Option<SyncThread>,
     /// What each process runs from its next start, unless that is this build on an empty folder.
     pub builds: HashMap<Peer, InForce>,
+    /// The nodes that report a master key from their next start.
+    pub encrypting: std::collections::BTreeSet<NodeId>,
     pub authority: Authority,
     world: Arc<Mutex<World>>,
     _folder: tempfile::TempDir,
@@ -80,6 +82,7 @@ impl Deployment {
             dir: folder.path().join("manager"),
             listen: format!("127.{x}.{y}.7:0"),
             repair_after_seconds: None,
+            trust_gateways: Some(true),
             credential,
             local: None,
             etcd: None,
@@ -100,6 +103,7 @@ impl Deployment {
             witness: None,
             gateway: None,
             builds,
+            encrypting: Default::default(),
             world: Arc::default(),
             _folder: folder,
         };
@@ -140,6 +144,12 @@ impl Deployment {
 
     pub(crate) fn start_node(&mut self, id: NodeId) {
         let (seen, told) = (self.world.clone(), self.world.clone());
+        let disk = self.encrypting.contains(&id).then(|| sync::DiskUse {
+            capacity_bytes: 1 << 40,
+            free_bytes: 1 << 40,
+            master_key: Some(1),
+            ..Default::default()
+        });
         let status = move || {
             let mut world = seen.lock().unwrap();
             let copies = world.node_status(id).into();
@@ -150,7 +160,7 @@ impl Deployment {
                     traffic: world.traffic(id),
                     usage: None,
                 }],
-                disk: None,
+                disk,
             })
         };
         let contact = self.contact(Role::Node(Site::BOTH[id.0 as usize % 2], id));

@@ -4,6 +4,8 @@ mod access;
 mod catalog;
 mod commands;
 mod deployment;
+mod drivers;
+mod encryption;
 mod failures;
 mod fences;
 mod guests;

@@ -94,6 +94,7 @@ mod tests {
         history.ops.push(Op {
             site: Site::A,
             guest: None,
+            paths: None,
             volume: VolumeId(0),
             sectors: 0..8,
             action: Action::Write(Value::Zeros),

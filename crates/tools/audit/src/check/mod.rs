@@ -4,6 +4,7 @@ mod duties;
 mod exposure;
 mod images;
 mod linearizable;
+mod paths;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -33,6 +34,7 @@ pub enum Promise {
     NoWrongAnswer,
     FencedMeansFenced,
     SnapshotsAreInstants,
+    PathsCostOnlyTime,
     FailedWriteStaysBehind,
     EveryRequestAnswered,
     IdenticalCopies,
@@ -53,6 +55,7 @@ impl fmt::Display for Promise {
             Promise::NoWrongAnswer => "P9 no wrong answer",
             Promise::FencedMeansFenced => "P10 fenced means fenced",
             Promise::SnapshotsAreInstants => "P11 snapshots are instants",
+            Promise::PathsCostOnlyTime => "P13 paths cost time, never answers",
             Promise::FailedWriteStaysBehind => "a failed write never lands on a later one",
             Promise::EveryRequestAnswered => "every request is answered within 10 s",
             Promise::IdenticalCopies => "the copies end up identical",
@@ -81,6 +84,8 @@ pub struct Verdict {
     pub longest_stall: Duration,
     pub requests: usize,
     pub failed_requests: usize,
+    /// How many a host sent again because their path broke or fell silent.
+    pub resent_requests: usize,
 }
 
 impl fmt::Display for Verdict {
@@ -88,6 +93,9 @@ impl fmt::Display for Verdict {
         const EXAMPLES: usize = 3;
         let Verdict { requests, failed_requests, longest_stall, .. } = self;
         write!(f, "{requests} requests ({failed_requests} failed)")?;
+        if self.resent_requests > 0 {
+            write!(f, ", {} resent after losing a path", self.resent_requests)?;
+        }
         if !longest_stall.is_zero() {
             write!(f, ", stall {longest_stall:.2?}")?;
         }
@@ -102,7 +110,9 @@ impl fmt::Display for Verdict {
 }
 
 pub fn check(history: &History) -> Verdict {
+    let lost_a_path = |op: &&Op| op.paths.is_some_and(|paths| paths.lost > 0);
     let mut verdict = Verdict {
+        resent_requests: history.ops.iter().filter(lost_a_path).count(),
         requests: history.ops.len(),
         failed_requests: history.ops.iter().filter(|op| !op.succeeded()).count(),
         ..Verdict::default()
@@ -110,6 +120,7 @@ pub fn check(history: &History) -> Verdict {
     for record in GroupRecord::split(history) {
         let mut found = linearizable::check(&record);
         found.extend(images::check(&record));
+        found.extend(paths::check(&record));
         found.extend(timing::check_answers(&record));
         found.extend(record.duties.iter().filter_map(|duty| duties::check(&record, duty)));
         for Violation { promise, evidence } in found {

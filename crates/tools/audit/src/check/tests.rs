@@ -40,6 +40,7 @@ impl Story {
         self.0.ops.push(Op {
             site,
             guest: None,
+            paths: None,
             volume,
             sectors: 0..1,
             action,
@@ -389,4 +390,25 @@ fn agrees_with_exhaustive_search() {
         accepted += usize::from(passed);
     }
     assert!((4_000..36_000).contains(&accepted), "{accepted} accepted: too one-sided to tell");
+}
+
+#[test]
+fn a_host_with_paths_gets_an_error_only_for_a_resent_write_that_a_rival_has_overwritten() {
+    let sound = Paths { tried: 2, ..Paths::default() };
+    let (lost, cut_off) = (Paths { lost: 1, ..sound }, Paths { turned_away: 1, ..sound });
+    for (rival, end, outcome, paths, is_allowed) in [
+        (0..1, 20, Outcome::Done, lost, true),
+        (3..4, 20, paths::UNSETTLED, lost, true),
+        (3..4, 7, paths::UNSETTLED, cut_off, true),
+        (3..4, 5, paths::UNSETTLED, cut_off, false),
+        (3..4, 7, paths::UNSETTLED, sound, false),
+        (0..1, 20, paths::UNSETTLED, lost, false),
+        (3..4, 20, paths::UNSETTLED, sound, false),
+        (3..4, 20, EIO, lost, false),
+    ] {
+        let mut story = story().write(B, data(1), rival).write(A, data(2), 2..end).ending(outcome);
+        story.0.ops.last_mut().unwrap().paths = Some(paths);
+        story.0.faults = vec![secs(0..1), secs(6..9)];
+        story.breaks(if is_allowed { &[] } else { &[PathsCostOnlyTime] });
+    }
 }

@@ -14,10 +14,14 @@ pub(super) fn check_answers(record: &GroupRecord) -> Option<Violation> {
         let during = outages.map(|outage| &outage.during);
         during.filter(|it| it.start < op.end && since < it.end).map(|it| it.end).max()
     };
-    let neglected = record.ops.iter().find(|op| match op.outcome {
-        Outcome::Disconnected(opened) => last_down(op, opened).is_none(),
-        _ => op.end.saturating_sub(last_down(op, op.start).unwrap_or(op.start)) > PROMISED_STALL,
-    })?;
+    // A host that has paths waits for as long as none of them serves.
+    let neglected =
+        record.ops.iter().filter(|op| op.paths.is_none()).find(|op| match op.outcome {
+            Outcome::Disconnected(opened) => last_down(op, opened).is_none(),
+            _ => {
+                op.end.saturating_sub(last_down(op, op.start).unwrap_or(op.start)) > PROMISED_STALL
+            }
+        })?;
     Some(Violation::of(Promise::EveryRequestAnswered, neglected.to_string()))
 }
 

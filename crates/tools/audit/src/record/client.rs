@@ -157,7 +157,8 @@ impl<'r> Client<'r> {
             None => Action::Read(seen.clone().unwrap_or_default()),
         };
         if !self.reads_snapshot {
-            recorder.add(Op { site, guest, volume, sectors, action, start, end, outcome });
+            let paths = None;
+            recorder.add(Op { site, guest, paths, volume, sectors, action, start, end, outcome });
         }
         seen
     }

@@ -9,8 +9,9 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use super::host::Host;
 use super::{Client, MIB, Recorder, Request};
-use crate::history::{GroupId, Site};
+use crate::history::{GroupId, Site, VolumeId};
 
 /// The ordinary load stays below this sector, which leaves the rest of a volume cold.
 pub const BUSY_SECTORS: u64 = 2 * MIB;
@@ -64,9 +65,9 @@ impl Load {
         let mut load = Load { stop: Arc::default(), workers: Vec::new() };
         for &group in groups {
             for site in Site::BOTH {
-                for &pattern in patterns {
-                    let worker =
-                        Worker { pattern, site, step: 0, rng: StdRng::from_rng(&mut seeds) };
+                for (host, &pattern) in patterns.iter().enumerate() {
+                    let rng = StdRng::from_rng(&mut seeds);
+                    let worker = Worker { pattern, site, host, step: 0, rng };
                     let (recorder, stop) = (recorder.clone(), load.stop.clone());
                     load.workers.push(thread::spawn(move || worker.run(&recorder, group, &stop)));
                 }
@@ -85,19 +86,23 @@ impl Drop for Load {
     }
 }
 
+/// Sends requests to one volume, and returns whether all succeeded.
+type Asker<'r> = Box<dyn FnMut(Vec<(Request, Range<u64>)>) -> bool + 'r>;
+
 struct Worker {
     pattern: Pattern,
     site: Site,
+    /// Which of its site's hosts it is, if the load uses NVMe.
+    host: usize,
     /// Requests that have succeeded.
     step: u64,
     rng: StdRng,
 }
 
 impl Worker {
-    fn run(mut self, recorder: &Recorder, group: GroupId, stop: &AtomicBool) {
+    fn run(mut self, recorder: &Arc<Recorder>, group: GroupId, stop: &AtomicBool) {
         let volumes = &recorder.group(group).volumes;
-        let mut clients: Vec<_> =
-            volumes.iter().map(|&volume| Client::new(recorder, self.site, volume)).collect();
+        let mut askers: Vec<_> = volumes.iter().map(|&it| self.asker(recorder, it)).collect();
         while !stop.load(Ordering::Relaxed) {
             let index = match self.pattern {
                 Pattern::Chain => self.step as usize % volumes.len(),
@@ -109,7 +114,7 @@ impl Worker {
                 Pattern::Deep => DEEP_DEPTH,
                 _ => 1,
             };
-            if !clients[index].ask_at_once((0..depth).map(|_| self.choose(sectors)).collect()) {
+            if !askers[index]((0..depth).map(|_| self.choose(sectors)).collect()) {
                 thread::sleep(BACK_OFF);
                 continue;
             }
@@ -121,6 +126,16 @@ impl Worker {
                 Pattern::Hot | Pattern::Mixed | Pattern::Chain => THINK_TIME,
             };
             thread::sleep(think_time.mul_f64(self.rng.random_range(0.0..2.0)));
+        }
+    }
+
+    fn asker<'r>(&self, recorder: &'r Arc<Recorder>, volume: VolumeId) -> Asker<'r> {
+        if recorder.has_fabric() {
+            let mut host = Host::new(recorder, self.site, self.host, volume);
+            Box::new(move |all| all.into_iter().all(|(it, sectors)| host.ask(it, sectors)))
+        } else {
+            let mut client = Client::new(recorder, self.site, volume);
+            Box::new(move |all| client.ask_at_once(all))
         }
     }
 

@@ -2,8 +2,11 @@
 
 mod client;
 mod guest;
+mod host;
 mod load;
 mod nbd;
+mod nvme;
+mod path;
 mod route;
 mod sector;
 mod snapshot;
@@ -12,7 +15,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -20,6 +23,7 @@ use anyhow::{Result, bail};
 
 pub use self::client::{Client, InFlight, Request};
 pub use self::guest::Guest;
+pub use self::host::{Fabric, host_names};
 pub use self::load::{BUSY_SECTORS, Load, Pattern};
 pub use self::route::Route;
 use self::sector::Place;
@@ -55,6 +59,9 @@ pub struct Recorder {
     volumes: Vec<Volume>,
     writes: AtomicU64,
     gateways: Mutex<[SocketAddr; 2]>,
+    /// If there is one, the load comes from hosts that use NVMe.
+    fabric: Mutex<Option<Fabric>>,
+    paths: Mutex<Vec<Weak<path::Path>>>,
     history: Mutex<History>,
     /// When the newest acknowledged write was issued.
     progress: Mutex<HashMap<(VolumeId, Site), Time>>,
@@ -74,6 +81,8 @@ impl Recorder {
             volumes: history.volumes.clone(),
             writes: AtomicU64::new(history.ops.len() as u64 + 1),
             gateways: Mutex::new(gateways),
+            fabric: Mutex::default(),
+            paths: Mutex::default(),
             history: Mutex::new(history),
             progress: Mutex::default(),
         }
@@ -101,6 +110,21 @@ impl Recorder {
 
     pub fn move_gateways(&self, gateways: [SocketAddr; 2]) {
         *lock(&self.gateways) = gateways;
+    }
+
+    pub fn use_fabric(&self, fabric: Fabric) {
+        *lock(&self.fabric) = Some(fabric);
+    }
+
+    pub fn move_portals(&self, portals: Vec<(Site, SocketAddr)>) {
+        if let Some(fabric) = &mut *lock(&self.fabric) {
+            fabric.portals = portals;
+        }
+    }
+
+    /// How many of the hosts' NVMe paths are lost or inaccessible.
+    pub fn paths_down(&self) -> usize {
+        lock(&self.paths).iter().filter_map(Weak::upgrade).filter(|it| !it.serves()).count()
     }
 
     /// Whether a write issued at `site` after `time` has been acknowledged.
@@ -161,6 +185,14 @@ impl Recorder {
 
     fn gateway(&self, site: Site) -> SocketAddr {
         lock(&self.gateways)[site as usize]
+    }
+
+    fn has_fabric(&self) -> bool {
+        lock(&self.fabric).is_some()
+    }
+
+    fn with_fabric<T>(&self, look: impl FnOnce(&Fabric) -> T) -> T {
+        look(lock(&self.fabric).as_ref().expect("only hosts ask"))
     }
 
     fn place(&self, volume: VolumeId, sector: u64) -> Place {

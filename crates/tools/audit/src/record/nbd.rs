@@ -129,6 +129,6 @@ impl Connection {
     }
 }
 
-fn expect(condition: bool, complaint: &str) -> io::Result<()> {
+pub(super) fn expect(condition: bool, complaint: &str) -> io::Result<()> {
     if condition { Ok(()) } else { Err(io::Error::new(io::ErrorKind::InvalidData, complaint)) }
 }

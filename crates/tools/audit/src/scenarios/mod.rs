@@ -5,6 +5,7 @@ mod crossed;
 mod disks;
 mod fences;
 mod network;
+mod paths;
 mod processes;
 mod resync;
 mod rollback;
@@ -51,6 +52,11 @@ pub struct Scenario {
 impl Scenario {
     pub fn named(name: &str) -> Option<&'static Scenario> {
         ALL.iter().find(|scenario| scenario.name == name)
+    }
+
+    /// The same faults, under the load of hosts that have four NVMe paths each.
+    pub fn over_nvme(self) -> Scenario {
+        self.on(self.plan.over_nvme())
     }
 
     const fn new(name: &'static str, script: fn(&mut Stage) -> Result<()>) -> Scenario {
@@ -163,6 +169,7 @@ pub const ALL: &[Scenario] = &[
         fences::fences_outlive_promotion(it, Socket)
     }),
     Scenario::new("fences_outlive_promotion_tcp", |it| fences::fences_outlive_promotion(it, Tcp)),
+    scenario!(paths::paths_break_under_shared_writes).on(paths::TWO_GROUPS),
     scenario!(snapshots::snapshots_outlive_each_site).on(TWO_SHARDS),
     scenario!(snapshots::soak_with_snapshots).on(TWO_SHARDS),
     scenario!(soak::soak),

@@ -53,6 +53,8 @@ impl<'a> Fault<'a> {
 impl Stage {
     pub(crate) fn inject(&self, fault: Fault) -> Result<Moment> {
         self.faults.set(self.faults.get() + 1);
+        let from_now = self.now()..Time::MAX;
+        self.recorder.history().faults.push(from_now);
         let outage = |site| Outage { site, during: self.now()..Time::MAX };
         self.recorder.history().outages.extend(fault.silenced_site().map(outage));
         match fault {
@@ -75,8 +77,13 @@ impl Stage {
             Fault::Pause(name) => self.control("resume", &[name]),
             Fault::Disk(name, _) => self.control("disk-fault", &[name, "none"]),
         }?;
+        // It matters only when some fault was in force, so any of them may be the one that ends.
+        if let Some(it) = self.recorder.history().faults.iter_mut().find(|it| it.end == Time::MAX) {
+            it.end = moment.after;
+        }
         if let Some(site) = fault.silenced_site() {
             self.recorder.move_gateways(self.lab.gateways()?);
+            self.recorder.move_portals(self.lab.portals()?);
             end(&mut self.recorder.history().outages, site, moment.after);
         }
         Ok(moment)

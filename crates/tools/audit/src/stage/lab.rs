@@ -26,6 +26,7 @@ pub(crate) struct Process {
     pub(crate) pid: Option<i32>,
     nbd: Option<SocketAddr>,
     nbd_socket: Option<PathBuf>,
+    nvme: Option<SocketAddr>,
 }
 
 impl Process {
@@ -158,6 +159,15 @@ impl Lab {
             here.find_map(|p| p.nbd).with_context(|| format!("lab.json has no gateway at {site}"))
         });
         Ok([a?, b?])
+    }
+
+    /// Where each gateway listens for NVMe.
+    pub(crate) fn portals(&self) -> Result<Vec<(Site, SocketAddr)>> {
+        let portal = |process: Process| {
+            let is_here = |site: &Site| process.site.as_deref() == Some(site.name());
+            Site::BOTH.into_iter().find(is_here).zip(process.nvme)
+        };
+        Ok(self.processes()?.into_iter().filter_map(portal).collect())
     }
 }
 

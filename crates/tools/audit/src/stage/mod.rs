@@ -63,10 +63,15 @@ pub(crate) struct Stage {
 
 impl Stage {
     pub(crate) fn set(binary: &Path, folder: &Path, plan: &Plan, seed: u64) -> Result<Stage> {
-        let options = [&["--journal-size", plan.journal_size], plan.lab_options].concat();
+        let mut options = [&["--journal-size", plan.journal_size], plan.lab_options].concat();
+        if plan.is_over_nvme {
+            options.extend(["--gateways-per-site", "2"]);
+        }
         let lab = Arc::new(Lab::up(binary, &folder.join("lab"), &options)?);
         let (history, preferred) = plan.create(&lab, folder)?;
+        let fabric = plan.is_over_nvme.then(|| plan.register_hosts(&lab, &history)).transpose()?;
         let recorder = Arc::new(Recorder::new(history, lab.gateways()?));
+        fabric.into_iter().for_each(|fabric| recorder.use_fabric(fabric));
         let sampled = lab.clone();
         Ok(Stage {
             load: None,
@@ -176,9 +181,14 @@ impl Stage {
         converged
     }
 
-    /// Waits until both sites take writes and all groups are in sync.
+    /// Waits until both sites take writes, all groups are in sync, and hosts have all their paths.
     pub(crate) fn converges(&self) -> Result<()> {
         self.await_in_sync()?;
+        eventually("every NVMe path to serve", || {
+            let down = self.recorder.paths_down();
+            ensure!(down == 0, "{down} do not");
+            Ok(())
+        })?;
         self.await_writes(At::BothSites)?;
         // The first answer may have dated from before the fault.
         self.await_in_sync()?;

@@ -8,7 +8,7 @@ use anyhow::Result;
 
 use super::Lab;
 use crate::history::{History, Site};
-use crate::record::{BUSY_SECTORS, Pattern, SECTOR};
+use crate::record::{BUSY_SECTORS, Fabric, Pattern, SECTOR, host_names};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Plan {
@@ -24,6 +24,8 @@ pub(crate) struct Plan {
     pub(crate) compressible: bool,
     /// How many idle groups to add, over which [`CROWD_VOLUMES`] are spread.
     pub(crate) crowd: usize,
+    /// Whether the load comes from hosts that share the volumes over NVMe.
+    pub(crate) is_over_nvme: bool,
 }
 
 const CROWD_VOLUMES: usize = 12_000;
@@ -47,7 +49,36 @@ impl Plan {
         patterns: &Pattern::ORDINARY,
         compressible: false,
         crowd: 0,
+        is_over_nvme: false,
     };
+
+    pub(crate) const fn over_nvme(self) -> Plan {
+        Plan { is_over_nvme: true, ..self }
+    }
+
+    /// Registers a host for each client of a group, and shares the volumes under load among them.
+    /// The gateways' own clients stay, because the copies are compared over NBD.
+    pub(super) fn register_hosts(&self, lab: &Lab, history: &History) -> Result<Fabric> {
+        let mut hosts = lab.named("gateway")?;
+        for site in Site::BOTH {
+            for (name, nqn) in (0..self.patterns.len()).map(|index| host_names(site, index)) {
+                let options = ["--nqn", &nqn, "--site", site.name(), "--from", "127.0.0.1"];
+                lab.admin(&[&["hosts", "register", &name], &options[..]].concat())?;
+                hosts.push(name);
+            }
+        }
+        let mut namespaces = Vec::new();
+        for volume in history.volumes.iter().filter(|it| it.group.0 < self.groups.len()) {
+            lab.admin(&["volume", "set", &volume.name, "--access", "shared"])?;
+            for host in &hosts {
+                lab.admin(&["volume", "attach", &volume.name, "--host", host])?;
+            }
+            let shown = lab.admin(&["volume", "show", &volume.name, "--json"])?;
+            let mut shown: serde_json::Value = serde_json::from_str(&shown)?;
+            namespaces.push(serde_json::from_value(shown["nvme"].take())?);
+        }
+        Ok(Fabric { portals: lab.portals()?, namespaces })
+    }
 
     /// Creates everything. Returns a history that lists it, and each group's preferred site.
     pub(super) fn create(&self, lab: &Lab, folder: &Path) -> Result<(History, Vec<Site>)> {

@@ -8,6 +8,7 @@ mod nvme;
 mod poller;
 mod redial;
 mod schedule;
+mod slack;
 mod stats;
 mod worker;
 

@@ -13,6 +13,7 @@ use super::nvme::Controller;
 use super::poller::{Poller, Ready, TICK};
 use super::redial::Redialler;
 use super::schedule::Schedule;
+use super::slack::Slack;
 use super::stats::{Recorder, StatsByClass};
 use super::{Context, Progress, handshake, join};
 use crate::load::{Job, Op};
@@ -57,6 +58,7 @@ pub(super) fn work(
     let Context { volumes, stop, .. } = sockets.context;
     let mut schedule = Schedule::new(job.requests, times.start, times.end);
     let mut recorder = Recorder::new(job.site, volumes, times);
+    let mut slack = Slack::default();
     loop {
         for _ in 0..SEND_BATCH {
             let now = Instant::now();
@@ -71,9 +73,16 @@ pub(super) fn work(
         }
         // A request can complete as it is submitted, and then there may be nothing to wait for.
         sockets.wait(if sockets.shared.completions.is_empty() { next_due } else { Some(now) })?;
+        if let Some(nap) = slack.nap()
+            && sockets.shared.completions.is_empty()
+            && next_due.is_some_and(|due| due > now)
+        {
+            std::thread::sleep(nap);
+        }
         progress.add(sockets.shared.completions.len());
         for completion in sockets.shared.completions.drain(..) {
             schedule.complete();
+            slack.note(completion.ended - completion.due);
             recorder.complete(&completion);
         }
     }

@@ -207,7 +207,9 @@ impl Plan {
         let thread_rate = if is_local { 2.0 * THREAD_RATE } else { THREAD_RATE };
         let needed = requests * own as f64 / data_volumes as f64 / thread_rate;
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        (needed.ceil() as usize).clamp(1, cores)
+        // A gateway on this machine needs twice the cores for a request, and so could serve no more threads.
+        let most = if is_local { cores.div_ceil(4) } else { cores };
+        (needed.ceil() as usize).clamp(1, most)
     }
 }
 

@@ -130,6 +130,7 @@ impl Configs<'_> {
                 viewer_token_file: Some(self.folder.viewer_token()),
             }),
             metrics: member.metrics(),
+            trust_gateways: None,
             repair_after_seconds: self.repair_after.map(|span| span.as_secs()),
             etcd: self.etcd(member),
             nodes: self.nodes(member),

@@ -59,6 +59,7 @@ pub(crate) fn keep(dir: &Path, name: &str, binary: Option<PathBuf>) -> anyhow::R
     let binary = binary.map_or_else(current_exe, Ok)?;
     let nvme = plan.nvme_address(member).filter(|_| state.has_nvme_ports);
     let mut command = command(&binary, &folder, &plan, member)?;
+    command.env(twinsite_settings::LAB_VARIABLE, "1");
     command.envs(nvme.map(|it| (twinsite_settings::LAB_NVME_VARIABLE, it.to_string())));
     let mut child = command.stdout(std::io::stderr()).spawn()?;
     let report = serde_json::to_string(&Process::identify(child.id())?)?;

@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use twinsite_net::stamp;
 
+use super::Direction;
 use super::packet::{Buffers, Packet};
-use super::{Direction, stamp};
 use crate::gate::Gate;
 
 /// Delivery begins this early, which is about what the relay's extra hop through the kernel takes.
@@ -136,7 +137,7 @@ impl Flow {
 
     /// Returns the number of bytes, which is 0 at the end, and how long ago they were sent.
     fn read(&mut self, scratch: &mut [u8]) -> Option<(usize, Duration)> {
-        match stamp::receive(&self.source, scratch) {
+        match stamp::receive(&*self.source, scratch) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.input = Input::Empty;
                 None

@@ -10,7 +10,6 @@ mod direction;
 mod flow;
 mod packet;
 mod pump;
-mod stamp;
 mod wire;
 
 use std::io;
@@ -23,13 +22,12 @@ use std::thread::JoinHandle;
 use mio::{Poll, Token, Waker};
 use twinsite_busy_poll::{BusyPoll, wake_promptly};
 
-use crate::settings::Bandwidth;
+use crate::settings::Shape;
 use crate::switchboard::Duty;
 use balance::Load;
 pub(crate) use direction::Direction;
 pub(crate) use flow::Flow;
 use pump::{Order, Pump};
-pub(crate) use stamp::stamp_arrivals;
 pub(crate) use wire::Wire;
 
 const BELL: Token = Token(usize::MAX);
@@ -74,12 +72,12 @@ impl Post {
 
 impl Relay {
     /// So many `relays` share the machine. Several mean a large lab, which has no time to spare for polling.
-    pub(crate) fn start(bandwidth: Bandwidth, relays: usize, duty: Duty) -> io::Result<Relay> {
+    pub(crate) fn start(shape: Shape, relays: usize, duty: Duty) -> io::Result<Relay> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get) / relays;
         let (mut pumps, mut ends) = (Vec::new(), Vec::new());
         // An annex seldom has more than a third as many connections as the first process.
         let share = if duty == Duty::Annex { cores / 8 } else { cores * 3 / 8 };
-        for _ in 0..share.clamp(2, PUMPS_MAX) {
+        for _ in 0..share.clamp(if relays == 1 { 2 } else { 1 }, PUMPS_MAX) {
             let (poll, (orders, inbox)) = (Poll::new()?, channel());
             let bell = Waker::new(poll.registry(), BELL)?;
             pumps.push(Post { orders, bell, load: Load::default() });
@@ -87,10 +85,11 @@ impl Relay {
         }
         let shared = Arc::new(Shared { pumps, open_flows: 0.into() });
         let mut relay = Relay { shared, connections: 0.into(), threads: Vec::new() };
+        let doze = (relays > 1).then(|| shape.rtt.min(shape.witness_rtt) / 2);
         for (number, (poll, inbox)) in ends.into_iter().enumerate() {
             let busy_poll = BusyPoll::new(relays == 1 && cores >= POLLING_CORES_MIN);
-            let (shared, bytes) = (relay.shared.clone(), wire::packet_bytes(bandwidth));
-            let pump = Pump::new(number, poll, inbox, shared, bytes, busy_poll, relays == 1)?;
+            let (shared, bytes) = (relay.shared.clone(), wire::packet_bytes(shape.bandwidth));
+            let pump = Pump::new(number, poll, inbox, shared, bytes, busy_poll, doze)?;
             let thread = std::thread::Builder::new().name(format!("pump-{number}"));
             relay.threads.push(thread.spawn(move || {
                 wake_promptly();

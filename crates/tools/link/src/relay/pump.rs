@@ -20,6 +20,9 @@ use super::{BELL, Flow, Shared, balance};
 /// How long work may go on without a look for new packets and orders.
 const SPELL: Duration = Duration::from_micros(100);
 
+/// A pump that dozes delivers so much later, and with that whatever else has become due.
+const DOZE_SLACK: Duration = Duration::from_micros(150);
+
 type FlowId = usize;
 
 pub(super) enum Order {
@@ -33,6 +36,9 @@ pub(super) struct Pump {
     poll: Poll,
     alarm: EarlyRiser,
     busy_poll: BusyPoll,
+    /// In a large lab, the shortest delay. A packet carries the time of its arrival, so it can lie unread for
+    /// that long, and need not wake a pump that will wake by then anyway.
+    doze: Option<Duration>,
     orders: Receiver<Order>,
     shared: Arc<Shared>,
     flows: FxHashMap<FlowId, Entry>,
@@ -60,13 +66,14 @@ impl Pump {
         shared: Arc<Shared>,
         packet_bytes: usize,
         busy_poll: BusyPoll,
-        may_poll: bool,
+        doze: Option<Duration>,
     ) -> io::Result<Pump> {
         Ok(Pump {
             number,
-            alarm: EarlyRiser::new(Alarm::new(poll.registry())?, may_poll),
+            alarm: EarlyRiser::new(Alarm::new(poll.registry())?, doze.is_none()),
             poll,
             busy_poll,
+            doze,
             orders,
             shared,
             flows: FxHashMap::default(),
@@ -105,6 +112,10 @@ impl Pump {
         let mut deadline = self.deadlines.peek().map(|Reverse((time, _))| *time);
         if deadline.is_some_and(|time| time <= now) || self.busy_poll.should_poll() {
             deadline = Some(now);
+        } else if let Some(soon) =
+            deadline.filter(|it| self.doze.is_some_and(|most| *it <= now + most))
+        {
+            std::thread::sleep(soon - now + DOZE_SLACK);
         } else if self.shared.pumps[self.number].load.get() >= balance::BUSY {
             // The others must learn that it has room.
             deadline.get_or_insert(self.period_began + balance::PERIOD);

@@ -158,7 +158,7 @@ impl Initiators {
         if !world.is_up(Peer::Gateway(gateway)) {
             return;
         }
-        let identity = Identity::Host { attached, host_id: [at as u8; 16] };
+        let identity = Identity::Host { attached, host_id: [at as u8; 16], keep_alive: ms(2000) };
         // No operator of the simulator revokes this.
         let attachment = Attachment::Host(AttachmentEpoch(u64::MAX), Default::default());
         let outdated = paths.iter().map(|it| evidence.connections.guest(*it).outdated).min();

@@ -96,7 +96,10 @@ impl Manager {
                     world.tell(Peer::Node(node), Input::Node(input));
                 }
                 for layout in &evidence.layouts {
-                    world.tell(Peer::Node(node), Input::Node(NodeInput::Layout(layout.clone())));
+                    world.tell(
+                        Peer::Node(node),
+                        Input::Node(NodeInput::Layout(layout.clone().into())),
+                    );
                     send_bad_orders(world, node, layout);
                 }
                 for group in evidence.deleted_groups() {
@@ -418,7 +421,7 @@ fn send_bad_orders(world: &mut World, node: NodeId, layout: &Layout) {
     let Some(volume) = layout.volumes.first() else { return };
     let both_wanted_and_deleted = Layout { deleted_volumes: vec![volume.id], ..layout.clone() };
     for order in [
-        NodeInput::Layout(both_wanted_and_deleted),
+        NodeInput::Layout(both_wanted_and_deleted.into()),
         NodeInput::DeleteGroup(layout.group, Vec::new()),
     ] {
         world.tell(Peer::Node(node), Input::Node(order));

@@ -7,7 +7,7 @@
 use twinsite_protocol::gateway::{ConnectionId, Identity};
 use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::fence::{Access, AttachmentEpoch, Fenced, PATIENCE};
-use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex};
+use twinsite_protocol::types::ids::{GroupId, NodeId, ShardIndex, Site};
 use twinsite_protocol::types::outcome::Outcome;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
@@ -208,6 +208,7 @@ fn lock_against(evidence: &Evidence, write: &Request) -> Option<ConnectionId> {
         guest.locks
             && it.opened < first_write
             && !may_be_outdated(evidence, it.id)
+            && !super::p11_rollbacks::has_ended(evidence, guest)
             && !connections.guests.iter().any(may_have_claimed_since)
             && !evidence.history.requests.iter().any(may_have_ended_it)
     };
@@ -327,6 +328,19 @@ pub(crate) fn may_repeat(evidence: &Evidence, write: &Request) -> bool {
     requests(evidence, write, true).any(|it| it.is_write() && it.connection < write.connection)
 }
 
+fn has_been_lost(evidence: &Evidence, group: GroupId, site: Site) -> bool {
+    evidence.membership(group).newest().losses[site.index()] > 0
+}
+
+/// A cut in the log keeps a site's hosts out of their shared volumes, so it must have happened.
+pub(crate) fn on_logged_cut(evidence: &mut Evidence, group: GroupId, site: Site) -> Verdict {
+    let is_real =
+        has_been_lost(evidence, group, site) || evidence.cuts.real.contains(&(group, site));
+    require!(is_real, "P10 a cut was logged that did not happen", "{group:?} at {site}");
+    evidence.cuts.logged.insert((group, site));
+    Ok(())
+}
+
 /// A request is refused only for a reason.
 pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced) -> Verdict {
     let (connections, id) = (&evidence.connections, request.connection);
@@ -339,7 +353,10 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
             && (it.granted_late.unwrap_or(it.accepted) > guest.started
                 || guest.granted_late.is_some() && !guest.was_vouched_after(it))
     };
-    let has_split = evidence.membership(request.address.group).newest().losses != [0; 2];
+    let (group, site) = (request.address.group, guest.site());
+    // A site that the group was born without has had no loss, and can yet be cut off.
+    let has_split =
+        has_been_lost(evidence, group, site) || evidence.cuts.logged.contains(&(group, site));
     let possible = match fenced {
         Fenced::CutOff if guest.registered().is_some() => has_split,
         Fenced::Detached => {

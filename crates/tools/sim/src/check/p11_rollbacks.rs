@@ -11,7 +11,7 @@ use super::{Verdict, require, unless};
 use crate::agenda::NEVER;
 use crate::coverage::Mark;
 use crate::evidence::sector::{Value, sectors};
-use crate::evidence::{Commit, Evidence, Request};
+use crate::evidence::{Commit, Evidence, Guest, Request};
 use crate::world::World;
 
 pub(crate) fn on_copy(world: &mut World, evidence: &mut Evidence, copy: &ReplicaStatus) {
@@ -146,6 +146,15 @@ pub(crate) fn may_have_ended(evidence: &Evidence, id: ConnectionId) -> bool {
     let rollbacks = evidence.snapshots.rollbacks.values().filter(|it| it.group == address.group);
     let mut decided = rollbacks.filter_map(|it| it.commits.get(&address.shard));
     decided.any(|commits| !commits.contains_key(&timeline) || commits.values().any(is_later))
+}
+
+/// Whether a node has logged a rollback of the guest's volume since that guest started.
+pub(crate) fn has_ended(evidence: &Evidence, guest: &Guest) -> bool {
+    let address = evidence.history.volume(guest.volume).address;
+    let rollbacks = evidence.snapshots.rollbacks.values().filter(|it| it.group == address.group);
+    let decided = rollbacks.filter_map(|it| it.commits.get(&address.shard));
+    let mut commits = decided.flat_map(|it| it.values());
+    commits.any(|it| it.at >= guest.started && it.fences.contains_key(&guest.volume))
 }
 
 /// Only the operator's consent to an older image can leave some shards rolled back and others not.

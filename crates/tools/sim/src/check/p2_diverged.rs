@@ -35,8 +35,6 @@ pub(crate) struct DivergedData {
     restaged: BTreeSet<Held>,
     /// Those that a later write replaces, if the node keeps a record that it had yet to sync.
     beneath_unsynced: BTreeSet<Held>,
-    /// Those that lay only in a sealed layer, where a later write that came with the seal may replace them.
-    beneath_seal: BTreeSet<Held>,
     /// The promoted copies that have not served yet, with what clients knew before the promotion.
     unseen: BTreeMap<(NodeId, GroupId), (Timeline, History)>,
 }
@@ -59,11 +57,13 @@ impl DivergedData {
             let written = Image::of(&mut world.salvage_unsynced(node), group, placement, history);
             let written = BTreeMap::from_iter(written.sectors().map(|it| ((it.0, it.1), it.2)));
             let mut image = evidence.image(world, group, node);
-            // A member that has yet to hear of its admission has the current data in its staged layer.
-            if membership.newest().admission_of(node).is_some() {
-                let stored = BTreeSet::from_iter(writes_in(&image));
+            // A member that has yet to hear of its admission has the current data in its staged layer, and
+            // in the entries that came with the seal. The layer of a later resync is no part of its image.
+            if membership.newest().admission_of(node).is_some()
+                && let Some(sealed) = world.salvage(node).sealed_writes(group, membership.newest())
+            {
                 image.add_staged_writes(&mut world.salvage(node), history);
-                self.beneath_seal.extend(writes_in(&image).filter(|it| !stored.contains(it)));
+                image.add_writes(&sealed);
             }
             for held in writes_in(&image) {
                 let write = history.request(held.write);
@@ -127,9 +127,7 @@ impl DivergedData {
         let Diverged { group, volume, .. } = *diverged;
         for (sector, value) in diverged.pieces.iter().flat_map(values) {
             if let Value::Written(write) = value {
-                let saved = Held { node, group, volume, sector, write };
-                self.saved.insert(saved);
-                self.saved.extend(self.beneath_seal.range(Held { write: Tag(0), ..saved }..saved));
+                self.saved.insert(Held { node, group, volume, sector, write });
             }
         }
     }

@@ -142,6 +142,8 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
         Failure::Bounced => evidence.connections.guest(request.connection).registered().is_some(),
         Failure::Held
         | Failure::Late(_)
+        | Failure::Unsettled(_)
+        | Failure::OutOfScope
         | Failure::SiteHeld
         | Failure::BadReservation
         | Failure::Occupied(_)

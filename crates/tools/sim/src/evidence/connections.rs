@@ -6,10 +6,11 @@ use twinsite_protocol::gateway::{ConnectionId, Identity};
 use twinsite_protocol::types::fence::{
     Attachment, AttachmentEpoch, GrantId, ProcessRecord, Revocations,
 };
-use twinsite_protocol::types::ids::{GatewayId, VolumeId};
+use twinsite_protocol::types::ids::{GatewayId, Site, VolumeId};
 
 use super::Verb;
 use crate::agenda::{NEVER, Time};
+use crate::topology::site_of_gateway;
 
 pub(crate) struct Connections {
     /// The one volume that guests take from each other. Ordinary clients only read it.
@@ -184,9 +185,17 @@ impl Guest {
         self.identity == Identity::Anonymous
     }
 
+    /// A registered host has paths through both sites' gateways, and is itself at one.
+    pub(crate) fn site(&self) -> Site {
+        match self.identity {
+            Identity::Host { attached, .. } => attached.site,
+            _ => site_of_gateway(self.gateway),
+        }
+    }
+
     /// Which registered host it is a path of, and the serial of that one's attachment.
     pub(crate) fn registered(&self) -> Option<(u8, AttachmentEpoch)> {
-        let Identity::Host { attached, host_id } = self.identity else { return None };
+        let Identity::Host { attached, host_id, .. } = self.identity else { return None };
         Some((host_id[0], attached.serial))
     }
 

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use twinsite_protocol::gateway::Tag;
+use twinsite_protocol::types::extent::Piece;
 use twinsite_protocol::types::ids::{GroupId, Peer, VolumeId};
 use twinsite_protocol::types::layout::Placement;
 
@@ -66,6 +67,16 @@ impl Image {
             for piece in salvage.read_staged(volume.address.image(), volume.whole()) {
                 let writes = values(&piece).filter(|(_, it)| matches!(it, Value::Written(_)));
                 writes.for_each(|(sector, value)| sectors[sector] = value);
+            }
+        }
+    }
+
+    /// Lays these writes over the image, in their order.
+    pub(crate) fn add_writes(&mut self, writes: &[(VolumeId, Piece)]) {
+        for (id, sectors) in &mut self.volumes {
+            let pieces = writes.iter().filter(|(volume, _)| volume == id);
+            for (sector, value) in pieces.flat_map(|(_, piece)| values(piece)) {
+                sectors.get_mut(sector).into_iter().for_each(|it| *it = value);
             }
         }
     }

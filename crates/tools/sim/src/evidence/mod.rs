@@ -1,6 +1,7 @@
 //! What can be known from outside the machines: requests, reports and disks.
 
 mod connections;
+mod cuts;
 mod departures;
 mod fullness;
 mod history;
@@ -23,6 +24,7 @@ use twinsite_protocol::types::status::{GroupStatus, ReplicaState, ReplicaStatus}
 use twinsite_protocol::witness::Promotion;
 
 pub(crate) use self::connections::{Cause, Connection, Connections, Fence, Guest};
+use self::cuts::Cuts;
 use self::departures::Departures;
 use self::fullness::Fullness;
 pub(crate) use self::history::{History, Request, Verb, Volume};
@@ -78,6 +80,7 @@ pub(crate) struct Evidence {
     pub(crate) promotions_ordered: Vec<(GroupId, Promotion)>,
     /// When each timeline was first proposed.
     pub(crate) timelines_proposed: BTreeMap<(GroupId, Timeline), Time>,
+    pub(crate) cuts: Cuts,
     pub(crate) departures: Departures,
     pub(crate) full: Fullness,
     pub(crate) replies: Replies,
@@ -114,6 +117,7 @@ impl Evidence {
             older_accepted: BTreeSet::new(),
             promotions_ordered: Vec::new(),
             timelines_proposed: BTreeMap::new(),
+            cuts: Cuts::default(),
             departures: Departures::default(),
             full: Fullness::default(),
             replies: Replies::default(),

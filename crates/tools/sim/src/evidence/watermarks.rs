@@ -1,7 +1,7 @@
 //! The writes that the first witness has had the time to save a watermark for.
 //!
 //! What it did save is not asked, so that a failure to tell it, or to save, shows as a rollback that
-//! goes unnoticed. The times are those of `docs/promises.md`, with room for ticks and latency.
+//! goes unnoticed. The times are those of `docs/dev/fault-model.md`, with room for ticks and latency.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -102,7 +102,7 @@ impl Overload {
             layout.volumes.extend((0..4).map(spec));
         }
         for placement in &layout.placements {
-            let input = Input::Node(NodeInput::Layout(layout.clone()));
+            let input = Input::Node(NodeInput::Layout(layout.clone().into()));
             self.world.tell(Peer::Node(placement.node), input);
         }
         for gateway in self.world.topology.peers().filter(|it| matches!(it, Peer::Gateway(_))) {

@@ -141,6 +141,16 @@ fn groups_that_flood_get_like_shares_whatever_their_queues() {
     assert!((0.67..1.5).contains(&ratio));
 }
 
+/// With equal shares the long queue would take 12 s. All of them together take 2.2 s.
+#[test]
+fn a_long_queue_beside_short_ones_gets_no_error_while_all_can_be_carried_in_time() {
+    let mut run = Overload::new(0, LINK);
+    (1..6).for_each(|group| _ = run.start(10 * group, 8 * KIB, Pace::Depth(64)));
+    (0..4).for_each(|volume| _ = run.start(volume, 8 * KIB, Pace::Depth(750)));
+    run.run_for(ms(14_000));
+    assert_eq!(run.errors(&Vec::from_iter(0..run.hosts.len())), 0);
+}
+
 #[test]
 fn an_overload_keeps_the_link_full_and_leaves_nothing_behind() {
     for (size, times) in [(8 * KIB, 2), (8 * KIB, 5)] {

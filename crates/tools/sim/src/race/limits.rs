@@ -247,3 +247,22 @@ fn so_does_every_group_on_two_tight_nodes_beside_one_that_cannot_end() {
         race.finish(0);
     }
 }
+
+/// Less room is to them what more writes are.
+#[test]
+fn groups_that_have_each_staged_a_part_and_then_do_not_fit_together_both_return() {
+    let shards = [group(0, [0, 0], [2; 4]), group(1, [1, 0], [2; 4])].concat();
+    for seed in 0..2 {
+        let mut race = LimitedRace::begin(seed, &shards, None, 1 << 40);
+        while race.race.copied(0) + race.race.copied(1) < 6 * MIB {
+            race.step();
+        }
+        race.room = 8 * MIB + MIB / 2;
+        (0..400).for_each(|_| race.step());
+        let lacks_room = |state| matches!(state, ResyncState::NoRoom { .. });
+        let are_stuck = race.race.resyncs.values().all(|it| lacks_room(it.state));
+        assert!(are_stuck, "seed {seed} has not staged it: {:?}", race.race.resyncs);
+        race.finish(0);
+        race.finish(1);
+    }
+}

@@ -4,6 +4,7 @@
 //! Whether the copies are right is for the seeds with a referee.
 
 mod limits;
+mod long_cut;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +22,7 @@ use twinsite_protocol::types::ids::{
 use twinsite_protocol::types::layout::{Layout, Placement, VolumeSpec};
 use twinsite_protocol::types::status::{ReplicaStatus, ResyncStatus};
 
-use crate::agenda::ms;
+use crate::agenda::{Time, ms};
 use crate::evidence::sector;
 use crate::rng::Rng;
 use crate::scenario::plain_layout;
@@ -76,6 +77,8 @@ struct Race {
     /// The groups that a node has last reported to have one site.
     exposed: BTreeSet<GroupId>,
     writes: u64,
+    /// When each write was answered, until somebody takes that.
+    answered: Vec<(Tag, Time)>,
     connections: BTreeSet<ConnectionId>,
     /// What each shard's source last said while it had a resync.
     resyncs: BTreeMap<(GroupId, NodeId), ResyncStatus>,
@@ -103,6 +106,18 @@ impl Race {
         let topology = Topology { lanes, ..TOPOLOGY };
         let world =
             World::new(topology, Medium::Narrow(LINK), true, Rng::new(seed), Trace::new(false));
+        Race::begin_in(world, shards, |race, volumes| {
+            during_cut(race, volumes);
+            race.run_for(ms(2000));
+        })
+    }
+
+    fn begin_in(
+        world: World,
+        shards: &[Shard],
+        during_cut: impl FnOnce(&mut Race, &[(VolumeAddress, u64)]),
+    ) -> Race {
+        let topology = world.topology;
         let (layouts, open, exposed, resyncs) = Default::default();
         let mut race = Race {
             world,
@@ -110,6 +125,7 @@ impl Race {
             open,
             exposed,
             writes: 0,
+            answered: Vec::new(),
             connections: BTreeSet::new(),
             resyncs,
             staged: BTreeMap::new(),
@@ -140,7 +156,6 @@ impl Race {
         routes_between_sites(topology).for_each(|route| race.world.obstruct(route, Obstacle::Cut));
         race.run_for(ms(3000));
         during_cut(&mut race, &volumes);
-        race.run_for(ms(2000));
         routes_between_sites(topology).for_each(|route| race.world.clear(route, Obstacle::Cut));
         race
     }
@@ -162,7 +177,7 @@ impl Race {
         for layout in self.layouts.values_mut() {
             layout.revision += 1;
             for placement in &layout.placements {
-                let input = Input::Node(NodeInput::Layout(layout.clone()));
+                let input = Input::Node(NodeInput::Layout(layout.clone().into()));
                 self.world.tell(Peer::Node(placement.node), input);
             }
             let placements = GatewayInput::Placements(layout.group, layout.placements.clone());
@@ -212,11 +227,23 @@ impl Race {
     fn run_for(&mut self, span: Duration) {
         let end = self.world.now + span;
         while self.world.now < end {
-            self.world.advance(self.world.next_at());
-            self.world.step();
-            while let Some(notice) = self.world.notices.pop_front() {
-                self.take(notice);
-            }
+            self.next_event();
+        }
+    }
+
+    /// Unlike that, it does not go beyond the time.
+    fn run_until(&mut self, time: Time) {
+        while self.world.next_at() <= time {
+            self.next_event();
+        }
+        self.world.advance(time);
+    }
+
+    fn next_event(&mut self) {
+        self.world.advance(self.world.next_at());
+        self.world.step();
+        while let Some(notice) = self.world.notices.pop_front() {
+            self.take(notice);
         }
     }
 
@@ -228,6 +255,7 @@ impl Race {
             }
             Notice::Host { effect: HostEffect::Done { tag, result, .. }, .. } => {
                 assert!(result.is_ok(), "a write failed: {result:?}");
+                self.answered.push((tag, self.world.now));
                 if let Some(stream) = self.open.remove(&tag)
                     && (!stream.ends_in_sync || self.exposed.contains(&stream.address.group))
                 {
@@ -249,7 +277,9 @@ impl Race {
                     pieces.iter().filter(|it| it.payload() > 0).flat_map(|it| it.extent().blocks());
                 self.staged.entry((image.group, node)).or_default().extend(blocks);
             }
-            Notice::Admitted(node, group) => _ = self.staged.remove(&(group, node)),
+            Notice::Admitted(node, group) | Notice::Discarded(node, group) => {
+                _ = self.staged.remove(&(group, node))
+            }
             _ => {}
         }
     }

@@ -91,6 +91,16 @@ impl Drive {
 
 /// What a node does with its disk.
 impl World {
+    /// Gives every node a sound disk with the store's real shape. It must be called before they start.
+    #[cfg(test)]
+    pub(crate) fn use_real_disks(&mut self) {
+        for node in self.topology.nodes() {
+            let geometry = Geometry::PRODUCTION.with_journal_bytes(8 << 20);
+            self.drives[node].setup = Setup { geometry, encrypts: false };
+            self.drives[node].has_flaky_reads = false;
+        }
+    }
+
     pub(super) fn boot_node(&mut self, id: NodeId, seed: u64, now: Instant) -> Node {
         let drive = &mut self.drives[id];
         if let Some(damage) = drive.damage_at_start.take().filter(|_| !drive.watch.harmed) {
@@ -171,6 +181,9 @@ impl World {
                         group,
                         Step::Append(Entry::Rollback(RollbackStep::Commit(mark))),
                     ) => Some(Notice::RollsBack(node, *group, *mark)),
+                    Record::Step(group, Step::Append(Entry::Cut(site))) => {
+                        Some(Notice::LogsCut(*group, *site))
+                    }
                     _ => None,
                 });
                 engine.journal.append(lsn, &record);
@@ -188,6 +201,9 @@ impl World {
                 }
                 if let StoreOp::Change(Change::AdmitStaged { group }) = op {
                     self.notices.push_back(Notice::Admitted(node, group));
+                }
+                if let StoreOp::Change(Change::DiscardStaged { group }) = op {
+                    self.notices.push_back(Notice::Discarded(node, group));
                 }
                 if let StoreOp::Change(
                     Change::Stage { volume, pieces } | Change::StageSnapshot { volume, pieces, .. },

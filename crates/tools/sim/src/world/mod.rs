@@ -25,7 +25,7 @@ use twinsite_protocol::gateway::{ConnectionId, HostEffect, Saved};
 use twinsite_protocol::node::Diverged;
 use twinsite_protocol::types::config::{Config, Seal, TailLimit};
 use twinsite_protocol::types::extent::Piece;
-use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, WitnessId};
+use twinsite_protocol::types::ids::{GatewayId, GroupId, Lsn, NodeId, Peer, Site, WitnessId};
 use twinsite_protocol::types::snapshot::SnapshotMark;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::ImageId;
@@ -116,9 +116,18 @@ pub(crate) enum Notice {
     Staged(NodeId, ImageId, Vec<Piece>),
     /// A node has logged that the rollback which keeps this snapshot takes place.
     RollsBack(NodeId, GroupId, SnapshotMark),
+    /// A node has logged that a gateway of this site, which has no member, was cut off.
+    LogsCut(GroupId, Site),
+    /// This route has been obstructed, or its connection has ended.
+    Struck(Route),
+    /// A node has told a gateway that it does not serve the group.
+    TurnedAway(NodeId, GatewayId, GroupId),
     Copies(NodeId, Vec<ReplicaStatus>),
     /// A node's store has made a staged layer part of its image.
     Admitted(NodeId, GroupId),
+    /// Or it has freed one.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only the races count room"))]
+    Discarded(NodeId, GroupId),
     Sealed(NodeId, GroupId, Seal),
     /// A copy that is out has given up its seal, if it had one.
     Unsealed(NodeId, GroupId),

@@ -11,12 +11,15 @@ use twinsite_protocol::wire::message::{Channel, Message};
 use twinsite_protocol::{Event, LONG_MESSAGE};
 
 use super::wire::{Medium, Wire};
-use super::{Happening, World};
+use super::{Happening, Notice, World};
 use crate::agenda::{Time, ms, us};
 use crate::topology::{Name, Topology, site_of};
 use crate::trace::trace;
 
 const CHANNELS: [Channel; 2] = [Channel::Heartbeat, Channel::Data];
+
+/// So many routine heartbeats can lie in a socket without waking its process.
+const UNREAD_MAX: usize = 3;
 
 /// One direction between two processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +73,8 @@ struct Path {
     /// When the newest message to have arrived was sent.
     delivered: Time,
     channels: [Pipe; 2],
+    /// The routine heartbeats that have come this way and have not been read, each with when it came.
+    unread: Vec<(Time, Message)>,
 }
 
 #[derive(Default)]
@@ -88,6 +93,7 @@ struct Packet {
     connection: u64,
     /// A packet without a message closes the connection.
     message: Option<Message>,
+    may_wait: bool,
 }
 
 impl Network {
@@ -166,6 +172,7 @@ fn payload(message: Option<&Message>) -> u64 {
 impl World {
     pub(crate) fn obstruct(&mut self, route: Route, obstacle: Obstacle) {
         self.network.path(route).obstacles.push(obstacle);
+        self.notices.push_back(Notice::Struck(route));
     }
 
     pub(crate) fn clear(&mut self, route: Route, obstacle: Obstacle) {
@@ -259,12 +266,14 @@ impl World {
 
     /// Closes one end. Part of what it has sent may never arrive.
     pub(super) fn hang_up(&mut self, route: Route, tell: bool) {
+        self.take_unread(route.back());
         let path = self.network.path(route);
         let Some(connection) = path.connection.take() else { return };
         for pipe in &mut path.channels {
             pipe.packets.truncate(self.rng.within(0..=2 * pipe.packets.len()));
         }
         trace!(self, "net", "{} closes {}", Name(route.from), Name(route.to));
+        self.notices.push_back(Notice::Struck(route));
         if tell {
             let channel = self.rng.one_of(&CHANNELS);
             self.transmit(route, channel, connection, None);
@@ -318,6 +327,7 @@ impl World {
         for way in ways {
             let path = self.network.path(way);
             (path.connection, path.disturbed) = (connection, self.now);
+            path.unread.clear();
             for pipe in &mut path.channels {
                 pipe.packets.clear();
                 // The new connection does not wait for what the old one had yet to trickle.
@@ -336,6 +346,7 @@ impl World {
         connection: u64,
         message: Option<Message>,
     ) {
+        let may_wait = message.as_ref().is_some_and(Message::may_wait);
         let carry = |message| self.network.wire.carry(self.now, route, message);
         let (message, sent) = message.map(carry).unzip();
         let mut sent = sent.unwrap_or(self.now);
@@ -347,7 +358,7 @@ impl World {
         }
         let due = sent + self.latency(route);
         let pipe = &mut self.network.path(route).channels[channel as usize];
-        pipe.packets.push_back(Packet { sent: self.now, due, connection, message });
+        pipe.packets.push_back(Packet { sent: self.now, due, connection, message, may_wait });
         if !std::mem::replace(&mut pipe.moving, true) {
             self.agenda.add(due, Happening::Arrival(route, channel));
         }
@@ -408,6 +419,18 @@ impl World {
         (bytes >= path.trickle().map_or(1, |_| LONG_MESSAGE)).then_some(bytes)
     }
 
+    pub(super) fn take_unread(&mut self, route: Route) -> Vec<(Time, Message)> {
+        std::mem::take(&mut self.network.path(route).unread)
+    }
+
+    /// As in a real process, those that are read for another's sake come with no time of arrival.
+    fn read_unread(&mut self, route: Route) {
+        while !self.network.path(route).unread.is_empty() {
+            let (_, message) = self.network.path(route).unread.remove(0);
+            self.deliver(route.to, Event::Message(route.from, message));
+        }
+    }
+
     fn receive(&mut self, route: Route, channel: Channel, packet: Packet) {
         let known = self.network.path(route.back()).connection == Some(packet.connection);
         match packet.message {
@@ -425,7 +448,16 @@ impl World {
                         Name(route.to)
                     );
                 }
-                self.deliver(route.to, Event::Message(route.from, message));
+                let unread = &mut self.network.path(route).unread;
+                if packet.may_wait && unread.len() < UNREAD_MAX {
+                    return unread.push((self.now, message));
+                }
+                if channel == Channel::Heartbeat {
+                    self.read_unread(route);
+                }
+                if self.network.path(route.back()).connection == Some(packet.connection) {
+                    self.deliver(route.to, Event::Message(route.from, message));
+                }
             }
             Some(_) if self.is_up(route.to) => {
                 self.transmit(route.back(), channel, packet.connection, None);

@@ -11,7 +11,7 @@ use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::status::ReplicaStatus;
 use twinsite_protocol::types::time::{TICK, WallTime};
 use twinsite_protocol::wire::message::{
-    Channel, Concern, GroupMessage, Message, Question, Refusal, Reply, ResyncMessage,
+    self, Channel, Concern, GroupMessage, Message, Question, Refusal, Reply, ResyncMessage,
     SnapshotMessage, ViewMessage,
 };
 use twinsite_protocol::witness::{UnsureGroup, WitnessInput};
@@ -290,9 +290,23 @@ impl World {
             self.coverage.count(Mark::new("process", "Starved"));
             self.handle(peer, Event::Starved(waited));
         }
+        self.read_due_heartbeats(peer);
         self.report_long_messages(peer);
         self.pass_lane_news(peer);
         self.deliver(peer, Event::Tick);
+    }
+
+    fn read_due_heartbeats(&mut self, to: Peer) {
+        let process = &mut self.processes[self.topology.index(to)];
+        let Some(program) = &process.program else { return };
+        for from in program.due_heartbeats(process.clock.read(self.now)) {
+            for (arrived, mut message) in self.take_unread(Route { from, to }) {
+                message.note_wait(self.now - arrived);
+                let process = &mut self.processes[self.topology.index(to)];
+                let program = process.program.as_mut().expect("it runs");
+                program.handle(process.clock.read(self.now), Event::Message(from, message));
+            }
+        }
     }
 
     fn pass_lane_news(&mut self, to: Peer) {
@@ -445,6 +459,12 @@ impl World {
                     && matches!(reply, Reply::Done(_) | Reply::Committed(_))
                 {
                     self.notices.push_back(Notice::Served(node, gateway.process(), *group));
+                }
+                if let (Peer::Node(node), Peer::Gateway(gateway)) = (from, to)
+                    && let Message::Group(group, GroupMessage::Route(message::Route::Closed, ..)) =
+                        &message
+                {
+                    self.notices.push_back(Notice::TurnedAway(node, gateway, *group));
                 }
                 if let Message::Group(group, GroupMessage::PeerStatus { peer_status, .. }) =
                     &message

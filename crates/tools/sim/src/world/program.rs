@@ -2,6 +2,7 @@
 
 use twinsite_protocol::gateway::{ConnectionId, GatewayInput, GatewayOutput, HostRequest, Tag};
 use twinsite_protocol::node::{Node, NodeInput, NodeOutput};
+use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::time::Instant;
 use twinsite_protocol::witness::{WitnessInput, WitnessOutput};
 use twinsite_protocol::{Effect, Event, Machine};
@@ -66,6 +67,16 @@ impl Program {
             Program::Witness(witness) => poll(&mut **witness, now, room, Output::Witness),
             Program::Gateway(gateway) => poll(&mut **gateway, now, room, Output::Gateway),
         }
+    }
+
+    pub(super) fn due_heartbeats(&self, now: Instant) -> Vec<Peer> {
+        let mut peers = Vec::new();
+        match self {
+            Program::Node(node) => node.due_heartbeats(now, &mut peers),
+            Program::Witness(witness) => witness.due_heartbeats(now, &mut peers),
+            Program::Gateway(gateway) => gateway.due_heartbeats(now, &mut peers),
+        }
+        peers
     }
 
     pub(super) fn has_backlog(&self) -> bool {

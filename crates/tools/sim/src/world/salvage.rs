@@ -1,14 +1,15 @@
 //! Reading a copy of a node's disk, with no node running on it.
 
 use twinsite_protocol::log::snapshots::Snapshots;
+use twinsite_protocol::membership::AcceptorStep;
 use twinsite_protocol::node::{Node, NodeOptions, Record, Step};
-use twinsite_protocol::types::config::TailLimit;
+use twinsite_protocol::types::config::{Config, TailLimit};
 use twinsite_protocol::types::extent::{Extent, Piece, Run, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::fence::FencePolicy;
 use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::snapshot::{Bitmaps, SnapshotOrder};
-use twinsite_protocol::types::store::{Answer, ImageId, Query};
+use twinsite_protocol::types::store::{Answer, Change, ImageId, Query};
 use twinsite_protocol::types::time::Instant;
 use twinsite_storage::{DiskError, Recovered, SimDisk, Store};
 
@@ -91,6 +92,24 @@ impl Salvage {
         for change in self.recovered.durable_state.unapplied(group) {
             self.recovered.store.apply(change);
         }
+    }
+
+    /// What the entries that came with a copy's seal write, if `config` admits that seal and the copy has yet
+    /// to hear so.
+    pub(crate) fn sealed_writes(
+        self,
+        group: GroupId,
+        config: &Config,
+    ) -> Option<Vec<(VolumeId, Piece)>> {
+        let (mut state, mut changes) = (self.recovered.durable_state, Vec::new());
+        let step = Step::Acceptor(AcceptorStep::Active(config.clone()).into());
+        state.apply(&Record::Step(group, step), &mut changes);
+        let is_admitted = changes.iter().any(|it| matches!(it, Change::AdmitStaged { .. }));
+        let writes = state.unapplied(group).into_iter().filter_map(|change| match change {
+            Change::Write { volume, piece } => Some((volume.volume, Piece::clone(&piece))),
+            _ => None,
+        });
+        is_admitted.then(|| writes.collect())
     }
 
     pub(crate) fn read(&mut self, volume: ImageId, extent: Extent) -> Vec<Piece> {

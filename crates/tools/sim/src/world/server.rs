@@ -172,6 +172,10 @@ impl Machine for Server {
         }
     }
 
+    fn due_heartbeats(&self, now: Instant, peers: &mut Vec<Peer>) {
+        self.gateway.due_heartbeats(now, peers);
+    }
+
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<GatewayOutput>>) {
         self.read_sockets(now);
         loop {

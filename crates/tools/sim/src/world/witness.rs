@@ -77,6 +77,10 @@ impl Machine for WitnessProcess {
         }
     }
 
+    fn due_heartbeats(&self, now: Instant, peers: &mut Vec<Peer>) {
+        self.lanes.iter().for_each(|(it, _)| it.due_heartbeats(now, peers));
+    }
+
     fn poll(&mut self, now: Instant, effects: &mut Vec<Effect<WitnessOutput>>) {
         self.poll_groups(now, usize::MAX, effects);
     }

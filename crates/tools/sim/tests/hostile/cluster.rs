@@ -149,12 +149,20 @@ impl Cluster {
         change(layout);
         layout.revision += 1;
         for node in &mut self.nodes {
-            node.machine.handle(self.now, Event::Local(NodeInput::Layout(layout.clone())));
+            node.machine.handle(self.now, Event::Local(NodeInput::Layout(layout.clone().into())));
         }
         for gateway in &mut self.gateways {
             let placements = RouterInput::Placements(group, layout.placements.clone());
             gateway.handle(self.now, Event::Local(placements));
         }
+    }
+
+    pub(crate) fn tell_nodes(&mut self, input: impl Fn() -> NodeInput) {
+        self.nodes.iter_mut().for_each(|it| it.machine.handle(self.now, Event::Local(input())));
+    }
+
+    pub(crate) fn tell_gateway(&mut self, gateway: Peer, input: RouterInput) {
+        self.gateways[index(gateway)].handle(self.now, Event::Local(input));
     }
 
     pub(crate) fn status(&self, node: Peer, group: GroupId) -> Option<ReplicaStatus> {
@@ -392,7 +400,7 @@ fn assert_fits(command: &Command, outcome: &Outcome) {
         (Command::Map(extent, _), Outcome::Map(runs)) => {
             (1..=u128::from(extent.len)).contains(&runs.iter().map(|it| u128::from(it.len)).sum())
         }
-        (Command::Write(..), Outcome::Written) => true,
+        (Command::Write(..), Outcome::Written) | (Command::Describe, Outcome::Described(_)) => true,
         (Command::Change(change), Outcome::Written) => !change.is_described(),
         (Command::Change(change), Outcome::Described(_)) => change.is_described(),
         _ => false,

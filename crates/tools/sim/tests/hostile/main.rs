@@ -5,6 +5,7 @@
 
 mod cluster;
 mod forgeries;
+mod gateways;
 mod honest;
 mod mutate;
 mod random;

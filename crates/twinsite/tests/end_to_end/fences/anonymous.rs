@@ -21,7 +21,7 @@ fn leave_the_lab(lab: &Lab, settings: &str) {
 }
 
 /// A lab with the volume `v`, in which version 19 is still in force.
-pub(super) fn lab_in_mid_upgrade() -> Lab {
+pub(crate) fn lab_in_mid_upgrade() -> Lab {
     let lab = Lab::unstarted();
     let (old, version) = (lab.path("old"), Version::SAFEGUARDS);
     fs::write(

@@ -222,6 +222,39 @@ fn a_guest_whose_disks_cannot_be_claimed_is_not_started() {
 }
 
 #[test]
+fn a_start_waits_for_its_nodes_and_outlasts_a_restart_of_its_gateway() {
+    let lab = Lab::with_volume("8MiB");
+    let domain = Domain::new(&lab, "a", "db", &["v"]);
+    let nodes = |verb| SITES.map(|site| lab.control(&format!("{verb} {site}-node-0")).succeeds());
+    nodes("kill");
+    let mut hook = domain.hook("prepare begin -").spawn().unwrap();
+    // One attempt takes up to 10 s.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    nodes("start");
+    assert!(hook.wait().unwrap().success());
+
+    let mut guest = domain.launch("");
+    lab.control("kill a-gateway-0").succeeds();
+    let mut hook = domain.hook("started begin -").spawn().unwrap();
+    lab.control("start a-gateway-0").succeeds();
+    assert!(hook.wait().unwrap().success());
+    guest.disks.clear();
+    guest.plug("v");
+    assert_eq!(guest.writes(), [true]);
+}
+
+/// libvirt kills a running guest if its hook fails at one of these.
+#[test]
+fn a_broken_program_fails_no_step_of_a_running_guest() {
+    let script = HOOK.replace("/usr/bin/twinsite", "/bin/false");
+    for (step, succeeds) in [("reconnect", true), ("attach", true), ("prepare", false)] {
+        let mut hook = Command::new("sh");
+        hook.args(["-c", &script, "hook", "db", step, "begin", "-"]);
+        assert_eq!(hook.output().unwrap().status.success(), succeeds, "{step}");
+    }
+}
+
+#[test]
 fn of_two_starts_at_once_one_has_every_disk_and_the_other_none() {
     let lab = lab_with_disks();
     let mut former = Vec::new();

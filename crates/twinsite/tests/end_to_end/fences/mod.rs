@@ -15,7 +15,7 @@ macro_rules! for_each_way {
     (@anonymous) => { crate::harness::Way::Anonymous };
 }
 
-mod anonymous;
+pub(crate) mod anonymous;
 mod backlogs;
 mod claiming;
 mod detaching;

@@ -7,9 +7,11 @@ use super::guest::Guest;
 use crate::harness::{Expect, Lab, TWINSITE, eventually};
 
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/package");
-const DEPLOYING: &str = include_str!("../../../../../docs/deploying.md");
+const DEPLOYING: &str = concat!(
+    include_str!("../../../../../docs/deploying.md"),
+    include_str!("../../../../../docs/dev/install-by-hand.md")
+);
 const ATTACHING: &str = include_str!("../../../../../docs/attaching.md");
-const JOINING: &str = include_str!("../../../../../docs/joining.md");
 
 const HOOK: &str = "/etc/libvirt/hooks/qemu.d/twinsite";
 
@@ -21,7 +23,8 @@ const ROLES: [&str; 4] = ["node", "gateway", "witness", "manager"];
 fn follow(guest: &mut Guest, page: &str, words: &str) {
     let page = page.replace("\\\n", "");
     let line = page.lines().find(|line| line.contains(words) && !line.contains('`')).unwrap();
-    guest.run(&format!("cd /root; export TWINSITE_CREDENTIAL=pki/alice.pem; {line}"));
+    let admin = "TWINSITE_API=https://w.example:7400 TWINSITE_CREDENTIAL=pki/alice.pem";
+    guest.run(&format!("cd /root; export {admin}; {line}"));
 }
 
 #[test]
@@ -47,6 +50,7 @@ fn the_package_deploys_as_documented_and_its_units_have_no_privileges() {
     with_logs_on_failure(&mut guest, |guest| {
         deploy(guest);
         UNITS.iter().for_each(|unit| expect_confined(guest, &format!("twinsite-{unit}.service")));
+        expect_order_of_stops(guest);
         write_and_read_through_a_crash(guest);
         start_again_with_a_token(guest);
     });
@@ -100,10 +104,10 @@ fn start_again_with_a_token(guest: &mut Guest) {
     );
     // The guest's disk has no room for a journal of the default size.
     guest.run("mkdir /var/lib/twinsite/node-1; touch /var/lib/twinsite/node-1/wait");
-    follow(guest, JOINING, "twinsite init");
+    follow(guest, DEPLOYING, "twinsite init");
     let admin = "twinsite --api w.example:7400 --credential /var/lib/twinsite/pki/admin.pem";
     guest.run(&format!("until {admin} status; do sleep 1; done"));
-    follow(guest, &JOINING.replace("$TOKEN", "$(twinsite token)"), "twinsite join --site a");
+    follow(guest, &DEPLOYING.replace("$TOKEN", "$(twinsite token)"), "twinsite join --site a");
     guest.run("sed -i '1i journal_bytes = 16777216' /etc/twinsite/node-1.toml");
     guest.run("rm /var/lib/twinsite/node-1/wait; twinsite join $(twinsite token)");
     let owner = guest.run("stat -c %U /var/lib/twinsite/gateway.identity/credential.pem");
@@ -140,6 +144,16 @@ fn expect_confined(guest: &mut Guest, unit: &str) {
         assert!(status.contains(line), "{unit}: {status}");
     }
     assert_eq!(guest.run(&format!("systemctl show --value -p NRestarts {unit}")), "0");
+}
+
+/// systemd stops units in the reverse of the order in which it starts them.
+fn expect_order_of_stops(guest: &mut Guest) {
+    assert_eq!(guest.run("systemd-analyze verify --man=no twinsite-libvirt.service"), "");
+    let users = ["libvirtd", "libvirt-guests", "pacemaker"];
+    for (unit, later) in [("node@1", "twinsite-gateway"), ("gateway", "twinsite-libvirt")] {
+        let before = guest.run(&format!("systemctl show --value -p Before twinsite-{unit}"));
+        assert!(users.iter().chain([&later]).all(|it| before.contains(it)), "{unit}: {before}");
+    }
 }
 
 fn write_and_read_through_a_crash(guest: &mut Guest) {

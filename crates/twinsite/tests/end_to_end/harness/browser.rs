@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::web::{Server, agent};
-use super::{Lab, PATIENCE};
+use super::{Lab, PATIENCE, eventually};
 
 pub(crate) struct Browser {
     session: String,
@@ -43,6 +43,10 @@ impl Browser {
         self.order("url", json!({"url": url}));
     }
 
+    pub(crate) fn resize(&self, width: u32, height: u32) {
+        self.order("window/rect", json!({"width": width, "height": height}));
+    }
+
     pub(crate) fn evaluate(&self, expression: &str) -> Value {
         self.order("execute/sync", json!({"script": format!("return {expression}"), "args": []}))
     }
@@ -65,16 +69,28 @@ impl Browser {
     }
 
     pub(crate) fn click(&self, selector: &str) {
-        self.order(&format!("element/{}/click", self.find(selector)), json!({}));
+        self.act_on(selector, "click", json!({}));
     }
 
     pub(crate) fn type_into(&self, selector: &str, keys: &str) {
-        self.order(&format!("element/{}/value", self.find(selector)), json!({"text": keys}));
+        self.act_on(selector, "value", json!({"text": keys}));
     }
 
     /// Exceptions, failed requests and breaches of the page's policy, since it was last asked.
     pub(crate) fn complaints(&self) -> Vec<Value> {
         serde_json::from_value(self.order("se/log", json!({"type": "browser"}))).unwrap()
+    }
+
+    /// An update of the page may replace the element after it has been found. Nothing is done to it then.
+    fn act_on(&self, selector: &str, action: &str, body: Value) {
+        eventually(&format!("{selector} stays in the page"), || {
+            let url = format!("{}/element/{}/{action}", self.session, self.find(selector));
+            match try_post(&url, &body) {
+                Ok(_) => true,
+                Err(refusal) if refusal["error"] == "stale element reference" => false,
+                Err(refusal) => panic!("{selector} {action} {body}: {refusal}"),
+            }
+        });
     }
 
     fn find(&self, selector: &str) -> String {
@@ -94,8 +110,12 @@ impl Drop for Browser {
 }
 
 fn post(url: &str, body: Value) -> Value {
+    try_post(url, &body).unwrap_or_else(|refusal| panic!("{url} {body}: {refusal}"))
+}
+
+fn try_post(url: &str, body: &Value) -> Result<Value, Value> {
     let mut response = agent().post(url).send(body.to_string()).unwrap();
     let answer = response.body_mut().read_to_string().unwrap();
-    assert!(response.status().is_success(), "{url} {body}: {answer}");
-    serde_json::from_str::<Value>(&answer).unwrap()["value"].take()
+    let value = serde_json::from_str::<Value>(&answer).expect(&answer)["value"].take();
+    if response.status().is_success() { Ok(value) } else { Err(value) }
 }

@@ -1,8 +1,10 @@
 //! A host that has a path at each site.
 
 use std::io::{Read, Write};
+use std::thread::sleep;
 
 use bytes::Buf;
+use rustix::process::{Pid, Signal, kill_process};
 use twinsite_nvme::command::{Command, io};
 use twinsite_nvme::initiator::Queue;
 use twinsite_nvme::reservation::{Change, Kind, Registrant, Report};
@@ -69,6 +71,61 @@ fn a_write_that_is_held_up_on_a_broken_path_never_lands_on_a_later_one() {
         let answer = std::iter::repeat_with(|| held.receive()).flatten().next();
         assert_eq!((second.read(), answer), (4, Some(Status::PATH_ERROR)));
     }
+}
+
+#[test]
+fn a_repeat_never_undoes_another_hosts_write_and_a_new_write_of_the_same_bytes_lands() {
+    let (lab, host) = lab_with_host("a", "");
+    let rival = register(&lab, "rival", "b", "");
+    lab.admin("volume set v --access shared").succeeds();
+    attach(&lab, "v", "rival");
+    let [mut first, mut second, mut third, mut spare] =
+        ["a", "b", "a", "b"].map(|site| Path::open(&lab, site, &host, "v"));
+    let mut other = Path::open(&lab, "b", &rival, "v");
+    let mut overwrite = |byte| {
+        eventually("the write has taken effect", || other.read() == byte);
+        assert_eq!(other.write(9), Status::SUCCESS);
+    };
+
+    // The host has had its answer. That shows by the same path, or by that path's keep-alives.
+    for _ in 0..2 {
+        assert_eq!(first.write(1), Status::SUCCESS);
+        overwrite(1);
+    }
+    eventually("the write is not bounced", || {
+        first.admin.keep_alive().unwrap();
+        status(second.io.write(second.id, 0, block(1))) == Status::SUCCESS
+    });
+    overwrite(1);
+
+    // The path breaks before its gateway has an answer to send, so the host may have given the write up.
+    assert_eq!((third.write(2), third.read()), (Status::SUCCESS, 2));
+    let mut unanswered = Asked::new(third.io, third.id, 3);
+    let far = Pid::from_raw(lab.process("b-node-0")["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(far, Signal::STOP).unwrap();
+    unanswered.send();
+    sleep(Duration::from_millis(200));
+    drop(unanswered);
+    sleep(Duration::from_millis(200));
+    kill_process(far, Signal::CONT).unwrap();
+    overwrite(3);
+    assert_eq!((spare.write(3), spare.read()), (Status::INTERNAL_ERROR, 9));
+    assert_eq!((spare.write(3), spare.read()), (Status::SUCCESS, 3));
+
+    // Nobody knows any more whether the answer was sent. The repeat is cut differently, too.
+    assert_eq!((first.write(4), first.read()), (Status::SUCCESS, 4));
+    let mut unanswered = Asked::new(first.io, first.id, 5);
+    unanswered.send();
+    overwrite(5);
+    lab.control("kill a-gateway-0").succeeds();
+    let mut answer = Status::PATH_ERROR;
+    eventually("the repeat is not bounced", || {
+        answer = status(spare.io.write(spare.id, 512, block(5).slice(..1024)));
+        answer != Status::PATH_ERROR
+    });
+    assert_eq!((answer, spare.read()), (Status::INTERNAL_ERROR, 9));
+    assert_eq!((spare.write(5), spare.read()), (Status::INTERNAL_ERROR, 9));
+    assert_eq!((spare.write(5), spare.read()), (Status::SUCCESS, 5));
 }
 
 #[test]

@@ -42,6 +42,14 @@ impl Client {
         self.post("groups", request, Some(CHANGE_TIMEOUT))
     }
 
+    pub fn label_group(&self, group: &Name, request: &SetLabels) -> Result<GroupView, Error> {
+        self.post(&format!("groups/{group}/labels"), request, Some(CHANGE_TIMEOUT))
+    }
+
+    pub fn label_volume(&self, volume: &Name, request: &SetLabels) -> Result<VolumeView, Error> {
+        self.post(&format!("volumes/{volume}/labels"), request, Some(CHANGE_TIMEOUT))
+    }
+
     pub fn delete_group(&self, group: &Name) -> Result<(), Error> {
         self.delete(&format!("groups/{group}"))
     }
@@ -152,6 +160,14 @@ impl Client {
 
     pub fn resume_groups(&self, request: &Bulk<ResumeSite>) -> Result<Outcomes, Error> {
         self.post("bulk/resume", request, None)
+    }
+
+    pub fn fence(&self, request: &Bulk<FenceHost>) -> Result<FencedVolumes, Error> {
+        self.post("bulk/fence", request, None)
+    }
+
+    pub fn unfence(&self, request: &Bulk<FenceHost>) -> Result<FencedVolumes, Error> {
+        self.post("bulk/unfence", request, None)
     }
 
     pub fn set_groups(&self, request: &Bulk<SetGroup>) -> Result<Outcomes, Error> {
@@ -461,6 +477,14 @@ impl Client {
 
     pub fn revoke_credential(&self, name: &Name, unlisted: bool) -> Result<Revocation, Error> {
         self.delete(&format!("credentials/{name}?unlisted={unlisted}"))
+    }
+
+    pub fn allow_gateway(
+        &self,
+        name: &Name,
+        request: &AllowGateway,
+    ) -> Result<GatewayScope, Error> {
+        self.post(&format!("credentials/{name}/allow"), request, Some(CHANGE_TIMEOUT))
     }
 
     pub fn issue_credential(&self, request: &IssueCredential) -> Result<IssuedCredential, Error> {

@@ -3,6 +3,7 @@
 mod calls;
 mod commands;
 mod joining;
+mod relay;
 mod takeover;
 
 use std::path::Path;

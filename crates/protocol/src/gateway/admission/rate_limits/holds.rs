@@ -13,9 +13,17 @@ const AGE_KEPT: Duration = Duration::from_secs(1);
 /// failovers among them, must not add up to an error.
 const COUNTED_ONCE: Duration = Duration::from_secs(1);
 
+/// The most that one admission prolongs a hold by.
+const STEP_MAX: Duration = Duration::from_secs(1);
+
 /// Holds that begin within this time share a span. Beyond so many spans, the oldest are joined.
 const GRAIN: Duration = Duration::from_millis(500);
 const SPANS_MAX: usize = 32;
+
+/// Whether a request is as old as one of a queue that has been held back.
+pub(super) fn is_late(now: Instant, since: Instant) -> bool {
+    now.since(since) >= AGE_KEPT
+}
 
 #[derive(Clone, Copy)]
 struct Span {
@@ -45,6 +53,14 @@ impl Holds {
             && let Some(Span { start, held, .. }) = self.0.pop_front()
         {
             self.0[0] = Span { start, held: held + self.0[0].held, ..self.0[0] };
+        }
+    }
+
+    /// Counts the time since the last hold as held.
+    /// Of a longer gap only the end counts, so the requests that an outage stops still fail.
+    pub(super) fn prolong(&mut self, now: Instant) {
+        if self.end() < now {
+            self.add(self.end().max(now.before(STEP_MAX)), now);
         }
     }
 

@@ -98,3 +98,31 @@ fn the_failovers_that_a_long_queue_meets_do_not_add_up() {
         assert_eq!(holds.excuse(at(start + 10_000), at(0)), at(start + 9000));
     }
 }
+
+/// A host asks for 80 blocks a second. A share allows it 20 for a minute, and the link then 100.
+#[test]
+fn a_host_works_off_what_a_share_has_queued_without_an_error_but_an_outage_still_fails_it() {
+    let (mut admission, id) = (Admission::default(), ConnectionId(0));
+    let write = |nth: u64| Demand { writes: true, ..read(BLOCK, Instant(nth * 12_500)) };
+    let (mut now, mut sent, mut waits) = (at(0), 0, false);
+    while now < at(150_000) {
+        now = now + Duration::from_millis(10);
+        if now < at(60_000) {
+            admission.limit_writes(now, NonZeroU64::new(20 * BLOCK).unwrap());
+        }
+        let mut permits = Vec::new();
+        admission.tick(now);
+        admission.advance(now, &mut permits);
+        if !waits && write(sent).since <= now {
+            permits.extend(admission.ask(now, id, address(0), write(sent), now).map(|it| (id, it)));
+            waits = true;
+        }
+        assert!(!admission.is_overdue(now, address(0), write(sent)), "{now:?}");
+        for (_, permit) in permits {
+            (sent, waits) = (sent + 1, false);
+            admission.release(now, permit, None);
+        }
+    }
+    assert!(now.since(write(sent).since) > Duration::from_secs(20), "the queue has not lasted");
+    assert!(admission.is_overdue(now + Duration::from_secs(8), address(0), write(sent)));
+}

@@ -6,12 +6,18 @@
 //!
 //! The log takes a new path to mean that the earlier ones have been lost. A process's connections share
 //! their path, so if one of them is lost the others' writes wait until the log has been told.
+//!
+//! A registered host's paths need no rounds. They have `answers`.
 
+mod answers;
+mod last_words;
 mod replies;
 mod window;
 
 use std::time::Duration;
 
+pub(super) use self::answers::Answers;
+pub(super) use self::last_words::LastWords;
 pub(super) use self::replies::Replies;
 pub(super) use self::window::Windows;
 use super::calls::{Call, Question};

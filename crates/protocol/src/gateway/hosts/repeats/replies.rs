@@ -11,8 +11,8 @@ use crate::types::time::Instant;
 const ROUND_PARTS: u64 = 256;
 
 /// A host has sent its repeats once it has been served for so long since the loss, and for so many writes.
-const RESENT_AFTER: Duration = Duration::from_secs(120);
-const RESENT_AFTER_WRITES: u64 = 1024;
+pub(super) const RESENT_AFTER: Duration = Duration::from_secs(120);
+pub(super) const RESENT_AFTER_WRITES: u64 = 1024;
 
 /// Beyond this, an earlier batch takes in the next.
 const BATCHES_MAX: usize = 256;

@@ -40,6 +40,7 @@ struct Socket {
     checks: usize,
     /// How many of its last replies the host leaves unread.
     unread: u64,
+    has_lapsed: bool,
 }
 
 struct Fixture {
@@ -115,7 +116,7 @@ impl Fixture {
     fn apply(&mut self, entry: Entry) -> Result<Outcome, Failure> {
         self.log.append(entry);
         match self.log.apply_next() {
-            Some(Applied::Refused(failure)) => Err(failure),
+            Some(Applied::Refused(failure) | Applied::Inquiry(_, failure)) => Err(failure),
             Some(Applied::RollCall(calls, failure)) => {
                 calls.into_iter().for_each(|(_, grant)| self.hosts.answer_roll_call(grant));
                 failure.map_or(Ok(Outcome::Written), Err)
@@ -225,6 +226,7 @@ impl Fixture {
                 let at_most = socket.unread;
                 self.tell(id, HostEvent::Unread { of, at_most });
             }
+            HostEffect::Lapsed => socket.has_lapsed = true,
             HostEffect::DropCheck(check) => assert_eq!(socket.check.take(), Some(check)),
             HostEffect::Done { tag, result, is_unserved } => {
                 assert!(self.answers.insert(tag, result.map(drop)).is_none());

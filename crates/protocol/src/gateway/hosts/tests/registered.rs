@@ -9,8 +9,12 @@ const BOUNCED: Option<Result<(), Failure>> = Some(Err(Failure::Bounced));
 
 impl Fixture {
     fn open_path(&mut self, host: u8, site: Site) -> ConnectionId {
+        self.open_path_with(host, site, Duration::from_secs(2))
+    }
+
+    fn open_path_with(&mut self, host: u8, site: Site, keep_alive: Duration) -> ConnectionId {
         let attached = HostAttachment { site, serial: Default::default(), era: Default::default() };
-        self.connect(Identity::Host { attached, host_id: [host; 16] })
+        self.connect(Identity::Host { attached, host_id: [host; 16], keep_alive })
     }
 
     /// The payload that the host has been asked for arrives, and the log judges it.
@@ -46,6 +50,19 @@ fn a_write_keeps_the_mark_from_before_its_payload_and_its_retry_gets_a_newer_one
         assert_eq!(fixture.put(new), DONE);
         assert_eq!([fixture.send_payload(old), fixture.put(old)], [BOUNCED, DONE]);
     }
+}
+
+#[test]
+fn a_trim_that_is_bounced_in_part_is_not_bounced_again_for_its_own_retry() {
+    let mut fixture = Fixture::new(Access::Auto);
+    let [first, second] = [(); 2].map(|()| fixture.open_path(1, Site::A));
+    let ranges = [0, 8].map(|it| Extent { offset: it * SECTOR, len: SECTOR });
+    fixture.start(first, HostRequest::Trim(ranges.into()));
+    let (tag, request) = fixture.socket(first).fetched.take().expect("it has been asked for");
+    fixture.tell(first, HostEvent::Sent(tag, request, Duration::ZERO));
+    fixture.finish(tag, Err(Failure::Late(fixture.log.committed().index)));
+
+    assert_eq!([fixture.put(second), fixture.put(first)], [DONE; 2]);
 }
 
 #[test]
@@ -101,9 +118,100 @@ fn an_idle_host_answers_a_roll_call_only_by_what_it_sends_afterwards() {
 }
 
 #[test]
+fn a_path_that_has_lapsed_is_replaced_unless_a_write_lands_on_it() {
+    let mut fixture = Fixture::new(Access::Shared);
+    let [idle, used] = [(); 2].map(|()| fixture.open_path(1, Site::A));
+    let client = fixture.connect(Identity::Anonymous);
+    fixture.hosts.note_lapse((ADDRESS.group, ADDRESS.shard));
+    let new = fixture.open_path(1, Site::A);
+    assert_eq!(fixture.put(used), DONE);
+    fixture.wait(QUIET);
+    let lapsed = [idle, used, client, new].map(|it| fixture.socket(it).has_lapsed);
+    assert_eq!(lapsed, [true, false, false, false]);
+}
+
+/// A write lands, and then fails or loses its path. Returns the answers to the same bytes after a rival's write.
+fn rewrite_after_a_rival(has_failed: bool, is_closed: bool) -> Vec<Option<Result<(), Failure>>> {
+    let mut fixture = Fixture::new(Access::Shared);
+    let [old, spare, rival] = [1, 1, 2].map(|host| fixture.open_path(host, Site::A));
+    fixture.start_write(old);
+    let (tag, request) = fixture.socket(old).fetched.take().unwrap();
+    fixture.tell(old, HostEvent::Sent(tag, request, Duration::ZERO));
+    let outcome = fixture.judge(fixture.sent[&tag].clone()).unwrap();
+
+    fixture.is_served = !is_closed;
+    if has_failed {
+        fixture.finish(tag, Err(Failure::Unavailable));
+    }
+    if is_closed {
+        fixture.tell(old, HostEvent::Gone { answered: false });
+    }
+    if !has_failed {
+        fixture.finish(tag, Ok(outcome));
+    }
+    for (call, _) in std::mem::take(&mut fixture.unanswered) {
+        fixture.finish(call, Err(Failure::Unavailable));
+    }
+    fixture.is_served = true;
+    fixture.wait(QUIET);
+
+    assert_eq!(fixture.put(rival), DONE);
+    let answers = std::iter::repeat_with(|| fixture.put(spare)).take(4);
+    answers.filter(|it| *it != BOUNCED).take(2).collect()
+}
+
+const REFUSED_ONCE: [Option<Result<(), Failure>>; 2] = [Some(Err(Failure::InDoubt)), DONE];
+
+#[test]
+fn a_write_that_its_host_may_have_given_up_never_stands_in_for_a_later_one() {
+    for (has_failed, is_closed) in [(true, true), (true, false), (false, true)] {
+        let answers = rewrite_after_a_rival(has_failed, is_closed);
+        assert_eq!(answers, REFUSED_ONCE, "{has_failed} {is_closed}");
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_gateway_that_hides_a_failed_write_is_caught() {
+    crate::mutants::plant(Some(crate::mutants::Mutant::HideFailedWrite));
+    assert_ne!(rewrite_after_a_rival(true, false), REFUSED_ONCE);
+}
+
+#[test]
 fn no_path_opens_before_an_upgrade_is_finalised() {
     let mut fixture = Fixture::of_version(Version::OLDEST, Access::Auto);
     let path = fixture.open_path(1, Site::A);
     assert_eq!(fixture.socket(path).greeting, Some(Err(Failure::Unavailable)));
     assert!(fixture.changes.is_empty());
+}
+
+/// A host with one write in flight is silent throughout a failover, after which that write is sent again.
+fn hold_up_a_write(access: Access, keep_alive: u64) -> (Fixture, ConnectionId, Tag) {
+    let mut fixture = Fixture::new(access);
+    let path = fixture.open_path_with(1, Site::A, Duration::from_secs(keep_alive));
+    assert_eq!(fixture.put(path), DONE);
+    fixture.start_write(path);
+    let (tag, request) = fixture.socket(path).fetched.take().expect("it has been asked for");
+    fixture.tell(path, HostEvent::Sent(tag, request, Duration::ZERO));
+    fixture.wait(Duration::from_millis(1500));
+    fixture.hold(tag, Need::Check);
+    (fixture, path, tag)
+}
+
+#[test]
+fn a_held_up_write_to_a_shared_volume_waits_for_its_silent_host_and_is_not_bounced() {
+    for is_there in [true, false] {
+        let (mut fixture, path, tag) = hold_up_a_write(Access::Shared, 2);
+        assert_eq!(fixture.abandoned, []);
+        fixture.answer_check(path, is_there, 0);
+        assert_eq!(fixture.abandoned.contains(&tag), !is_there);
+    }
+}
+
+#[test]
+fn a_held_up_write_is_bounced_at_once_if_it_has_no_rivals_or_no_keep_alive_would_come_in_time() {
+    for (access, keep_alive) in [(Access::Auto, 2), (Access::Shared, 0), (Access::Shared, 120)] {
+        let (fixture, _, tag) = hold_up_a_write(access, keep_alive);
+        assert_eq!(fixture.abandoned, [tag], "{access:?} {keep_alive}");
+    }
 }

@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::hosts::{PATHS_MAX, PathParts};
 use super::version_19::edits::GrantEdit;
 use super::{ITEMS_MAX, Kept, Outline, Resends, SoleWrite, WRITERS_MAX, Writer};
 use crate::log::Log;
@@ -27,6 +28,9 @@ struct ResendsEdit {
     writers: Vec<WriterEdit>,
     dropped: Option<Index>,
     sole_write: Option<SoleWrite>,
+    /// The paths of registered hosts that differ.
+    #[serde(default, with = "crate::util::since_20")]
+    hosts: Vec<(Index, Option<PathParts>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +49,8 @@ impl ResendsEdit {
             let ranges = it.outlines.iter().flatten().map(|it| 1 + it.items()).sum::<usize>();
             1 + it.removed.len() + it.changed.len() + ranges
         };
-        self.writers.iter().map(items).sum()
+        let of_hosts = self.hosts.iter().map(|it| 1 + it.1.as_ref().map_or(0, PathParts::items));
+        self.writers.iter().map(items).chain(of_hosts).sum()
     }
 }
 
@@ -59,7 +64,7 @@ impl LastWritesEdit {
 impl Validate for LastWritesEdit {
     fn validate(&self) -> Validity {
         GrantEdit::validate_all(&self.grants)?;
-        at_most(self.resends.items(), 2 * WRITERS_MAX + 3 * ITEMS_MAX)?;
+        at_most(self.resends.items(), 2 * (WRITERS_MAX + PATHS_MAX) + 4 * ITEMS_MAX)?;
         in_range(self.resends.writers.iter().flat_map(|it| &it.changed).map(|it| it.1.extent))
     }
 }
@@ -84,7 +89,8 @@ impl Resends {
                 lost_at: new.lost_at,
             })
         });
-        ResendsEdit { writers: writers.collect(), dropped: new.dropped, sole_write: new.sole_write }
+        let (writers, hosts) = (writers.collect(), self.hosts.edits_to(&new.hosts));
+        ResendsEdit { writers, dropped: new.dropped, sole_write: new.sole_write, hosts }
     }
 
     /// Only a faulty source's edits can exceed the bounds, and they leave nothing.
@@ -97,6 +103,7 @@ impl Resends {
             writer.lost_at = *lost_at;
         }
         self.writers.retain(|_, it| it.items() > 0);
+        self.hosts.edit(&edit.hosts);
         (self.dropped, self.sole_write, self.lookup) = (edit.dropped, edit.sole_write, None);
         if self.validate().is_err() {
             *self = Resends::default();
@@ -165,7 +172,7 @@ impl Log {
             let fences = self.fences.entry(volume).or_default();
             match version < crate::types::version::Version::TAGGED {
                 true => fences.last_writes.note(&write, false),
-                false => fences.resends.note(Index((seed << 20) + nth), &write, false),
+                false => fences.resends.note(Index((seed << 20) + nth), &write, Some(grant), false),
             }
         }
     }

@@ -7,8 +7,11 @@
 //! A grant's write to a shared volume is kept until its gateway says that the host has read the reply
 //! (`gateway/hosts/repeats.rs`). It is **in doubt** once its connection has been lost. Where too many
 //! are kept, some become an `outline`, which refuses more writes than they would, and never fewer.
+//!
+//! The same rule holds for registered `hosts`, whose gateways can more often tell which of the two a write is.
 
 mod edits;
+mod hosts;
 mod outline;
 #[cfg(test)]
 mod tests;
@@ -19,14 +22,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use self::edits::LastWritesEdit;
+use self::hosts::{HostWrites, Ruling, Sender};
 use self::outline::Outline;
 pub(super) use self::version_19::LastWrites;
 use super::{Fences, Now};
 use crate::log::Write;
 use crate::mutants::{self, Mutant};
 use crate::types::class::BULK_PART;
-use crate::types::extent::Extent;
-use crate::types::fence::{Authority, FencingToken, KEPT_WRITES_MAX, RepliesStep};
+use crate::types::extent::{Extent, VOLUME_SIZE_MAX};
+use crate::types::fence::{
+    AnswersStep, Authority, FencingToken, Grant, GrantId, KEPT_WRITES_MAX, RepliesStep,
+};
+use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, in_range};
@@ -107,6 +114,9 @@ pub(super) struct Resends {
     /// The newest grant that has had to leave the list. Any write of an unlisted one up to it is in doubt.
     dropped: Option<Index>,
     sole_write: Option<SoleWrite>,
+    /// Of registered hosts, `writers` has only outlines.
+    #[serde(default, with = "crate::util::since_20")]
+    hosts: HostWrites,
     /// It follows from `writers`, and is made when it is first needed.
     #[serde(skip)]
     lookup: Option<Box<Lookup>>,
@@ -115,14 +125,15 @@ pub(super) struct Resends {
 /// Each checkpoint clones a lane's logs on that lane's thread, and has no use for the lookup.
 impl Clone for Resends {
     fn clone(&self) -> Resends {
-        Resends { writers: self.writers.clone(), lookup: None, ..*self }
+        Resends { writers: self.writers.clone(), hosts: self.hosts.clone(), lookup: None, ..*self }
     }
 }
 
 impl PartialEq for Resends {
     fn eq(&self, other: &Resends) -> bool {
-        let Resends { writers, dropped, sole_write, lookup: _ } = self;
-        (writers, dropped, sole_write) == (&other.writers, &other.dropped, &other.sole_write)
+        let Resends { writers, dropped, sole_write, hosts, lookup: _ } = self;
+        (writers, dropped, sole_write, hosts)
+            == (&other.writers, &other.dropped, &other.sole_write, &other.hosts)
     }
 }
 
@@ -268,11 +279,16 @@ impl Table<'_> {
         if mutants::active(Mutant::ForgetOutline) {
             return;
         }
+        self.outline(grant, &older, lost_at);
+    }
+
+    /// The `writes` are in the order of their entries.
+    fn outline(&mut self, grant: Index, writes: &[(Index, Kept)], lost_at: Index) {
         self.change_outlines(grant, |all| {
             let is_alike = |a: &(Index, Kept), b: &(Index, Kept)| {
                 a.1.path == b.1.path && (a.0 < lost_at) == (b.0 < lost_at)
             };
-            all.extend(older.chunk_by(is_alike).map(Outline::of));
+            all.extend(writes.chunk_by(is_alike).map(Outline::of));
             while all.len() > OUTLINES_MAX {
                 let second = all.remove(1);
                 all[0].absorb(&second);
@@ -361,15 +377,48 @@ impl Resends {
         is_refused
     }
 
-    /// Takes in a write to a shared volume. It `is_overwritten` if it has left out sectors of later ones.
-    fn note(&mut self, now: Index, write: &Write, is_overwritten: bool) {
+    /// The same for a registered host's write.
+    fn judge(&mut self, now: Index, by: Sender, write: &Write) -> Ruling {
+        let extent = write.piece.extent();
+        let mut outlines = self.writers.get(&by.grant).into_iter().flat_map(|it| &it.outlines);
+        let is_outlined = outlines.any(|it| it.has(extent, true));
+        let ruling = self.hosts.judge(now, by, &write.piece, is_outlined);
+        if is_outlined && matches!(ruling, Ruling::InDoubt) {
+            self.table()
+                .change_outlines(by.grant, |all| all.iter_mut().for_each(|it| it.cut(extent)));
+        }
+        self.keep_bounds_of_hosts(now);
+        ruling
+    }
+
+    fn keep_bounds_of_hosts(&mut self, now: Index) {
+        while let Some((grant, writes)) = self.hosts.shrink() {
+            self.table().outline(grant, &writes, Index(0));
+            self.keep_bounds(now);
+        }
+    }
+
+    pub(super) fn forget_host(&mut self, grant: Index) {
+        self.hosts.forget_grant(grant);
+        self.end_outlines(grant, Index(u64::MAX));
+    }
+
+    /// Drops a registered host's outlines of writes up to the entry `last`.
+    fn end_outlines(&mut self, grant: Index, last: Index) {
+        if self.writers.contains_key(&grant) {
+            self.table().change_outlines(grant, |all| all.retain(|it| it.last > last));
+        }
+    }
+
+    /// Takes in a write to a shared volume `by` that grant. It `is_overwritten` if it has left out sectors of later ones.
+    fn note(&mut self, now: Index, write: &Write, by: Option<Index>, is_overwritten: bool) {
         let own = grant_and_path(write.token);
         self.recall(now, None);
         if own.is_none() && self.writers.is_empty() {
             return;
         }
         let mut table = self.table();
-        table.overwrite(write.piece.extent(), own.map(|(grant, _)| grant));
+        table.overwrite(write.piece.extent(), by);
         if let Some((grant, path)) = own {
             table.put(grant, now, Kept::of(write, path, is_overwritten));
         }
@@ -422,37 +471,82 @@ impl Resends {
 }
 
 impl Fences {
-    /// The last verdict on a write, as to whether its host may have sent it before.
+    /// The grant and the path of a registered host's request.
+    fn host_of(&self, token: FencingToken) -> Option<(Index, Index)> {
+        let (path, _) = token.authority.path_and_mark()?;
+        Some((self.for_seats(token).ok()?.authority.since(), path))
+    }
+
+    fn sender(&self, write: &Write) -> Option<Sender> {
+        let Authority::HostWrite { serial, unread, .. } = write.token.authority else {
+            return None;
+        };
+        let ((grant, path), read) =
+            (self.host_of(write.token)?, serial.saturating_sub(unread.into()));
+        let is_sound = write.piece.extent().fits(VOLUME_SIZE_MAX) && serial < u64::MAX;
+        is_sound.then_some(Sender { grant, path, serial, read })
+    }
+
+    /// The last verdict on a write, as to whether its host may have sent it before. It adds to the `inquiries`
+    /// the paths whose gateways may know that.
     pub(in crate::log) fn check_resend(
         &mut self,
         now: Index,
         version: Version,
         write: &Write,
+        inquiries: &mut Vec<(GatewayId, Grant)>,
     ) -> Result<(), Failure> {
-        let is_refused = match version < Version::TAGGED {
-            true => self.is_shared() && self.last_writes.refuse_once(write),
-            false => self.resends.refuse_once(now, write, self.is_shared()),
+        let is_refused = match self.sender(write).map(|by| self.resends.judge(now, by, write)) {
+            None if version < Version::TAGGED => {
+                self.is_shared() && self.last_writes.refuse_once(write)
+            }
+            None => self.resends.refuse_once(now, write, self.is_shared()),
+            Some(Ruling::Passes) => false,
+            // An earlier attempt that is still held up must not land after the error.
+            Some(Ruling::InDoubt) => {
+                self.note_path(now, write);
+                true
+            }
+            Some(Ruling::Late) => return Err(Failure::Late(now)),
+            Some(Ruling::Unsettled(asked, paths)) => {
+                let (volume, FencingToken { era, host, .. }) = (write.volume, write.token);
+                for gateway in self.table().gateways_of(host) {
+                    let call = |&number| (gateway, Grant { volume, id: GrantId { era, number } });
+                    inquiries.extend(paths.iter().map(call));
+                }
+                return Err(Failure::Unsettled(asked));
+            }
         };
         let is_refused = is_refused && !mutants::active(Mutant::ApplyResend);
         if is_refused { Err(Failure::InDoubt) } else { Ok(()) }
     }
 
-    /// Takes in a write that has been applied. It `is_overwritten` if it has left out sectors of later ones.
+    /// Takes in a write that has passed, with the `parts` that it is to write if it leaves out sectors of later ones.
     pub(in crate::log) fn note_for_resends(
         &mut self,
         now: Index,
         version: Version,
         write: &Write,
-        is_overwritten: bool,
+        parts: Option<&[Extent]>,
     ) {
+        let (sender, extent, is_overwritten) =
+            (self.sender(write), write.piece.extent(), parts.is_some());
+        let by = grant_and_path(write.token).map(|it| it.0).or(sender.map(|it| it.grant));
+        if let Some(sender) = sender {
+            self.resends.hosts.note(now, sender, &write.piece, is_overwritten);
+            self.resends.keep_bounds_of_hosts(now);
+        }
+        for part in parts.unwrap_or(&[extent]) {
+            self.resends.hosts.overwrite(*part, by);
+        }
         match (version < Version::TAGGED, self.is_shared()) {
             (true, true) => self.last_writes.note(write, is_overwritten),
             (true, false) => {}
-            (false, true) => self.resends.note(now, write, is_overwritten),
+            (false, true) => self.resends.note(now, write, by, is_overwritten),
             (false, false) => {
                 let own = grant_and_path(write.token);
                 if !self.resends.writers.is_empty() {
-                    self.resends.table().overwrite(write.piece.extent(), own.map(|it| it.0));
+                    self.resends.table().overwrite(extent, by);
                     self.resends.keep_bounds(now);
                 }
                 let before = self.resends.sole_write;
@@ -466,6 +560,24 @@ impl Fences {
                 });
             }
         }
+    }
+
+    pub(super) fn step_answers(
+        &mut self,
+        now: Now,
+        token: FencingToken,
+        step: &AnswersStep,
+    ) -> Result<(), Failure> {
+        self.check_access(now, token)?;
+        // A host that has been attached anew has no old writes.
+        let Some(own @ (grant, _)) = self.host_of(token) else { return Ok(()) };
+        let is_shared = self.is_shared();
+        self.resends.hosts.step(now.index, own, step, is_shared);
+        if let AnswersStep::Resent { up_to } = *step {
+            self.resends.end_outlines(grant, up_to);
+        }
+        self.resends.keep_bounds_of_hosts(now.index);
+        Ok(())
     }
 
     /// The host of a path that has ended has had every reply.
@@ -526,7 +638,7 @@ impl Validate for Writer {
 
 impl Validate for Resends {
     fn validate(&self) -> Validity {
-        at_most(self.writers.len(), WRITERS_MAX)?;
+        at_most(self.writers.len(), WRITERS_MAX).and(self.hosts.validate())?;
         at_most(self.writers.values().map(Writer::items).sum(), ITEMS_MAX)?;
         self.writers.iter().try_for_each(|(grant, it)| grant.validate().and(it.validate()))
     }

@@ -2,7 +2,8 @@
 
 use super::*;
 use crate::types::fence::{
-    ClaimKind, GuestId, HostAttachment, Newcomer, Presence, Reach, SeatRequest, SiteRoll,
+    AnswersStep, ClaimKind, GuestId, HostAttachment, Newcomer, Presence, Reach, SeatRequest,
+    SiteRoll,
 };
 use crate::types::ids::Site;
 
@@ -202,6 +203,43 @@ fn to_attach_a_host_again_disturbs_none_of_its_paths_and_vouches_only_once() {
         assert_eq!(
             [old.write(&mut shard), second.connect(&mut shard).map(drop)],
             [Err(Failure::Unavailable); 2]
+        );
+    }
+}
+
+#[test]
+fn a_repeat_is_refused_however_many_answers_are_unread_and_whichever_copy_judges_it() {
+    // There is room for the first, and for the second without digests.
+    for count in [100, 40_000, 70_000] {
+        let mut shard = Shard::new(Access::Shared);
+        let host = Attached::now(&shard, "one");
+        let [lost, spare] = [(); 2].map(|()| host.connect(&mut shard).unwrap());
+        let write = |shard: &mut Shard, path: Path, serial: u32, sector| {
+            let (number, mark, unread) = (path.token.path(), shard.now(), serial);
+            let authority =
+                Authority::HostWrite { path: number, mark, serial: serial.into(), unread };
+            shard.write(FencingToken { authority, ..path.token }, sector, 1)
+        };
+        (0..count).for_each(|it| write(&mut shard, lost, it, it.into()).unwrap());
+        shard.write(shard.anonymous(&local()), 0, 2).unwrap();
+        let (mut passed, edits) = (Log::default(), shard.log.last_writes_beyond(&Log::default()));
+        edits.iter().for_each(|it| it.validate().unwrap());
+        passed.edit_last_writes(&edits);
+        shard.log.take_last_writes_from(passed);
+
+        assert_eq!(write(&mut shard, spare, 0, 1), Ok(()));
+        if let Err(Failure::Unsettled(asked)) = write(&mut shard.clone(), spare, 1, 0) {
+            write(&mut shard, spare, 1, 0).unwrap_err();
+            shard
+                .change(FenceChange::Answers {
+                    token: spare.token,
+                    step: AnswersStep::GiveUp { asked },
+                })
+                .unwrap();
+        }
+        assert_eq!(
+            [2, 3].map(|it| write(&mut shard, spare, it, 0)),
+            [Err(Failure::InDoubt), Ok(())]
         );
     }
 }

@@ -36,6 +36,16 @@ fn an_idle_process_is_displaced_only_once_its_gateway_is_silent() {
 }
 
 #[test]
+fn an_unattended_start_displaces_its_former_self_only_once_that_is_lost() {
+    let (mut shard, mut former) = with_guest(Shard::new(Access::Auto));
+    let beside_it = Process::claim(&mut shard, THERE, ClaimKind::Unattended, OURS, Some(former));
+    assert_eq!(beside_it.map(drop), LOCKED);
+    former.write(&mut shard, None).unwrap();
+    claim(&mut shard, THERE, ClaimKind::Unattended).unwrap();
+    assert_eq!(former.write(&mut shard, None), Err(Fenced::Replaced.into()));
+}
+
+#[test]
 fn only_post_copy_writes_beside_its_source() {
     for (kind, verdict) in [(HANDOVER, LOCKED), (ClaimKind::PostCopy, Ok(()))] {
         let (mut shard, source) = with_guest(Shard::new(Access::Auto));

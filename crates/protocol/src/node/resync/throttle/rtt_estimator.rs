@@ -22,6 +22,9 @@ const NOISE_MAX: Duration = Duration::from_micros(1300);
 /// date from an overload that has ended. They are dropped, or resync would sustain the queue.
 const OVERLOAD_ENDED_MARGIN: Duration = Duration::from_millis(3);
 
+/// About what the two processes take longer for a block than for a probe.
+const HANDLING: Duration = Duration::from_micros(25);
+
 /// The extremes of the probes sent within two round trips, which is as long as a round of the
 /// throttle.
 #[derive(Clone, Copy)]
@@ -52,6 +55,12 @@ impl RttEstimator {
     /// The jitter. A shorter queue cannot be detected, and hardly affects live writes.
     pub(super) fn noise(&self) -> Duration {
         self.noise
+    }
+
+    /// How long the link takes for the smallest chunk, which is one block. It is zero until that is known.
+    pub(super) fn block_time(&self) -> Duration {
+        let both = self.best_chunk.zip(self.best_probe);
+        both.map_or(Duration::ZERO, |(chunk, probe)| chunk.saturating_sub(probe + HANDLING))
     }
 
     pub(super) fn note_chunk(&mut self, round_trip: Duration) {

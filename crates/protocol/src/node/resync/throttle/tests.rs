@@ -220,6 +220,16 @@ fn does_the_same_on_a_slower_link() {
     }
 }
 
+/// Every point of the link that stays unused there adds a twentieth to the way back from a long cut.
+#[test]
+fn takes_most_of_what_is_spare_on_a_link_of_200_megabits() {
+    let mut link = Link::new(0.2, 0.82, 3);
+    link.run(3.0);
+    let share = link.run(20.0).share_of_spare;
+    println!("0.2 Gb/s, 3 nodes, live 0.82: {share:.2} of spare");
+    assert!(share >= 0.9);
+}
+
 #[test]
 fn delays_that_wander_do_not_starve_it() {
     for (live, jitter) in [(0.5, NOISE * 2), (0.5, NOISE * 10), (0.82, NOISE * 10)] {

@@ -31,7 +31,7 @@ use crate::log::{COVERS_MAX, Place, Write};
 use crate::mutants::{self, Mutant};
 use crate::node::shared::Sender;
 use crate::types::extent_set::ExtentSet;
-use crate::types::ids::NodeId;
+use crate::types::ids::{NodeId, VolumeId};
 use crate::types::position::Index;
 use crate::types::time::Instant;
 use crate::util::tables::SmallVec;
@@ -109,6 +109,17 @@ impl<A> Order<A> {
             waiting: VecDeque::new(),
             last_ticket: Ticket(0),
         }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_queues(&self) {
+        self.recent.prefetch();
+        self.numbered.iter().for_each(Numbered::prefetch);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_writers(&self, volume: VolumeId) {
+        self.recent.prefetch_writers(volume);
     }
 
     pub(super) fn waiting(&self) -> usize {

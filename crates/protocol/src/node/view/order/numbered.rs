@@ -12,6 +12,7 @@ use crate::types::extent_set::ExtentSet;
 use crate::types::ids::VolumeId;
 use crate::types::position::Index;
 use crate::types::time::Instant;
+use crate::util::prefetch::{prefetch_back, prefetch_front};
 
 /// A write is kept for at least this long after it has committed. One with an older mark goes on top.
 const LIFE: Duration = Duration::from_millis(25);
@@ -38,6 +39,12 @@ pub(super) struct Numbered {
 impl Numbered {
     pub(super) fn new(end: Index) -> Numbered {
         Numbered { writes: VecDeque::new(), forgotten: end, due: (end, Instant(0)) }
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        prefetch_front(&self.writes);
+        prefetch_back(&self.writes);
     }
 
     pub(super) fn note(&mut self, index: Index, write: &Write, entered: Entered) {
@@ -100,13 +107,15 @@ impl Numbered {
         None
     }
 
+    #[inline]
     pub(super) fn forget_old(&mut self, now: Instant, committed: Index) {
-        if now.since(self.due.1) >= LIFE {
+        if now >= self.due.1 + LIFE {
             let (last, _) = std::mem::replace(&mut self.due, (committed, now));
             self.forget_up_to(last);
         }
     }
 
+    #[inline(never)]
     pub(super) fn forget_up_to(&mut self, last: Index) {
         while let Some(old) = self.writes.pop_front_if(|it| it.index <= last) {
             self.forgotten = old.index;

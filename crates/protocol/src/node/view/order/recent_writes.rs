@@ -19,6 +19,7 @@ use crate::types::extent::Extent;
 use crate::types::ids::{GatewayId, Incarnation, VolumeId};
 use crate::types::position::{Index, Origin, RequestId};
 use crate::types::time::{Instant, REQUEST_LIFE};
+use crate::util::prefetch::{prefetch, prefetch_back, prefetch_front};
 use crate::util::queue_map::QueueMap;
 use crate::util::tables::UnorderedMap;
 
@@ -109,6 +110,7 @@ pub(super) struct RecentWrites {
     forgotten: Logged,
     last_noted: Instant,
     next_forgetting: Instant,
+    next_giving_back: Instant,
 }
 
 fn blocks_of(extent: Extent) -> (Range<u64>, bool) {
@@ -128,7 +130,19 @@ impl RecentWrites {
             forgotten: Logged { at, index },
             last_noted: at,
             next_forgetting: at,
+            next_giving_back: at,
         }
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        prefetch_front(&self.unindexed);
+        prefetch_back(&self.unindexed);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_writers(&self, volume: VolumeId) {
+        self.volumes.get(&volume).inspect(|it| prefetch(*it));
     }
 
     pub(super) fn note(&mut self, write: &Write, at: Instant, index: Index) {
@@ -142,7 +156,7 @@ impl RecentWrites {
         }
         self.whole_volumes += usize::from(is_long);
         self.last_noted = at;
-        self.forget_old(at);
+        self.forget_if_due(at);
     }
 
     /// Whether `write` overlaps one that may have been issued after it had failed.
@@ -157,6 +171,7 @@ impl RecentWrites {
         rival.is_some_and(|it| it.may_follow(mark)) && self.has_overtaken_blocks_of(write, mark)
     }
 
+    #[inline(never)]
     fn has_overtaken_blocks_of(&mut self, write: &Write, mark: Mark) -> bool {
         for (block, noted) in self.unindexed.drain(..) {
             self.blocks.push(block, |old| noted.after(old));
@@ -179,14 +194,21 @@ impl RecentWrites {
 
     /// Forgets what only expired writes could ask about. Returns when it would have forgotten the rest.
     pub(super) fn forget_old(&mut self, now: Instant) -> Option<Instant> {
+        self.forget_if_due(now);
+        if now >= self.next_giving_back || self.len() == 0 {
+            self.next_giving_back = now + REQUEST_LIFE;
+            self.give_back_memory(now);
+        }
+        (self.len() > 0).then(|| self.next_forgetting.max(self.last_noted + REQUEST_LIFE))
+    }
+
+    fn forget_if_due(&mut self, now: Instant) {
         if now >= self.next_forgetting {
             self.next_forgetting = now + FORGET_PERIOD;
             self.forget(now);
-            self.give_back_memory(now);
         } else if self.len() > BLOCKS_MAX {
             self.forget(now);
         }
-        (self.len() > 0).then(|| self.next_forgetting.max(self.last_noted + REQUEST_LIFE))
     }
 
     fn len(&self) -> usize {
@@ -200,7 +222,7 @@ impl RecentWrites {
 
     fn forget(&mut self, now: Instant) {
         while let Some((block, last)) = self.oldest()
-            && (now.since(last.at) >= REQUEST_LIFE || self.len() > BLOCKS_MAX)
+            && (now >= last.at + REQUEST_LIFE || self.len() > BLOCKS_MAX)
         {
             match self.blocks.len() {
                 0 => _ = self.unindexed.pop_front(),

@@ -23,6 +23,8 @@ const COPIED: u64 = 1 << 63;
 /// The L2 entry of a cluster that reads as zeros, whatever the backing file has.
 const ZEROS: u64 = 1;
 const L1_ENTRIES_MAX: u64 = 4 << 20;
+/// Clusters are written and read in runs of about this many bytes.
+const RUN_BYTES: usize = 256 << 10;
 
 /// How much of an image has been written.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -81,6 +83,8 @@ pub(super) struct Writer {
     pub extent: Extent,
     /// The L2 table of the last cluster, and where in the file it belongs.
     table: Option<(u64, Vec<u64>)>,
+    /// The last clusters, which have yet to be written to the end of the file.
+    run: Vec<u8>,
 }
 
 impl Writer {
@@ -95,7 +99,7 @@ impl Writer {
         file.set_len(extent.file_bytes)?;
         let (cluster, used) = (extent.cluster(), extent.end.div_ceil(extent.span()));
         let Some(last) = used.checked_sub(1) else {
-            return Ok(Writer { file, extent, table: None });
+            return Ok(Writer { file, extent, table: None, run: Vec::new() });
         };
         let mut tables = read_table(&file, cluster + 8 * last, extent.tables() - last)?;
         tables[1..].fill(0);
@@ -103,7 +107,7 @@ impl Writer {
         let mut table =
             read_table(&file, tables[0], (extent.end - last * extent.span()) / cluster)?;
         table.resize(cluster as usize / 8, 0);
-        Ok(Writer { file, extent, table: Some((tables[0], table)) })
+        Ok(Writer { file, extent, table: Some((tables[0], table)), run: Vec::new() })
     }
 
     /// Adds one cluster beyond all the others. Without `data` it reads as zeros.
@@ -111,6 +115,7 @@ impl Writer {
         let (cluster, span) = (self.extent.cluster(), self.extent.span());
         assert!(offset >= self.extent.end && data.is_none_or(|it| it.len() as u64 == cluster));
         if offset >= self.extent.end.next_multiple_of(span) {
+            self.write_run()?;
             self.save_table()?;
             let at = self.allocate(cluster);
             write_table(&self.file, cluster + offset / span * 8, &[at | COPIED])?;
@@ -119,12 +124,18 @@ impl Writer {
         let mut entry = ZEROS;
         if let Some(data) = data {
             entry = self.allocate(cluster) | COPIED;
-            self.file.write_all_at(data, entry & !COPIED)?;
+            self.run.extend(data);
         }
         self.table.as_mut().expect("it has been begun").1[(offset % span / cluster) as usize] =
             entry;
         self.extent.end = offset + cluster;
         self.extent.checksum = self.extent.checksum.wrapping_add(hash(offset, data));
+        if self.run.len() >= RUN_BYTES { self.write_run() } else { Ok(()) }
+    }
+
+    fn write_run(&mut self) -> io::Result<()> {
+        self.file.write_all_at(&self.run, self.extent.file_bytes - self.run.len() as u64)?;
+        self.run.clear();
         Ok(())
     }
 
@@ -138,7 +149,8 @@ impl Writer {
         self.table.iter().try_for_each(|(at, entries)| write_table(&self.file, *at, entries))
     }
 
-    pub(super) fn sync(&self) -> io::Result<Extent> {
+    pub(super) fn sync(&mut self) -> io::Result<Extent> {
+        self.write_run()?;
         self.save_table()?;
         self.file.sync_all().map(|()| self.extent)
     }
@@ -149,6 +161,7 @@ impl Writer {
         backing: Option<&str>,
         is_encrypted: bool,
     ) -> io::Result<Extent> {
+        self.write_run()?;
         let frame = Frame { extent: self.extent, backing, is_encrypted };
         self.extent.file_bytes = frame.file_bytes();
         frame.clusters().try_for_each(|(at, bytes)| self.file.write_all_at(&bytes, at))?;
@@ -165,13 +178,15 @@ pub(super) struct Reader {
     tables: Vec<(u64, u64)>,
     clusters: Vec<(u64, u64)>,
     checksum: u64,
+    /// Clusters that have been read ahead, and where in the file they begin.
+    run: (u64, Vec<u8>),
 }
 
 impl Reader {
     pub(super) fn open(file: File, extent: Extent) -> Result<Reader> {
         ensure!(file.metadata()?.len() == extent.file_bytes, "its length is wrong");
         let tables = used(read_table(&file, extent.cluster(), extent.tables())?, 0, extent.span());
-        Ok(Reader { file, extent, tables, clusters: Vec::new(), checksum: 0 })
+        Ok(Reader { file, extent, tables, clusters: Vec::new(), checksum: 0, run: (0, Vec::new()) })
     }
 
     /// The offset of the next cluster, if there is one.
@@ -195,11 +210,23 @@ impl Reader {
         let buffer = &mut buffer[..self.extent.cluster() as usize];
         match entry {
             ZEROS => buffer.fill(0),
-            _ => self.file.read_exact_at(buffer, entry & !COPIED)?,
+            _ => buffer.copy_from_slice(self.cluster_at(entry & !COPIED)?),
         }
         self.checksum =
             self.checksum.wrapping_add(hash(offset, (entry != ZEROS).then_some(buffer)));
         Ok(())
+    }
+
+    fn cluster_at(&mut self, at: u64) -> io::Result<&[u8]> {
+        let (cluster, (start, run)) = (self.extent.cluster() as usize, &mut self.run);
+        if at < *start || at - *start + cluster as u64 > run.len() as u64 {
+            // An entry that points beyond the end makes this read fail.
+            let left = self.extent.file_bytes.saturating_sub(at).min(RUN_BYTES as u64) as usize;
+            run.resize(left.max(cluster), 0);
+            self.file.read_exact_at(run, at).inspect_err(|_| run.clear())?;
+            *start = at;
+        }
+        Ok(&run[(at - *start) as usize..][..cluster])
     }
 }
 

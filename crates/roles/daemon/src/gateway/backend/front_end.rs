@@ -63,6 +63,7 @@ pub(in crate::gateway) enum Notice {
     Admitted,
     Check(CheckId, Proof),
     DropCheck(CheckId),
+    Lapsed,
 }
 
 /// What a front end tells the backend during a poll.

@@ -19,7 +19,7 @@ use super::Backend;
 use super::listings::listing_of;
 use super::machine::SharedMachine;
 use crate::gateway::directory::Volumes;
-use crate::gateway::records::Recorder;
+use crate::gateway::records::{Key, Recorder};
 
 /// The connections that the state machine knows of.
 pub(super) type Connections = Rc<RefCell<HashMap<ConnectionId, Rc<Connection>>>>;
@@ -89,6 +89,7 @@ impl Backend {
         // The directory may change while the caller waits, and while the shard is asked.
         let is_listed = || self.bar(target, &self.volumes.current()).map_or(Ok(()), Err);
         is_listed()?;
+        self.follow_passes();
         self.placement(listing_of(target, &self.volumes.current()).ok_or(Failure::OutOfRange)?);
         let (id, (greeting, greeted)) = (ConnectionId(self.new_number()), oneshot::channel());
         let (was_answered, has_been_fenced) = Default::default();
@@ -123,6 +124,12 @@ impl Backend {
             handle.connection.tell(HostEvent::ReadsSnapshotOf(target.address.volume));
         }
         is_listed().map(|()| (handle, accepted))
+    }
+
+    /// Those that a local process has made to one export.
+    pub(in crate::gateway) fn connections_of(&self, key: &Key) -> Vec<ConnectionId> {
+        let is_its = |it: &&Rc<Connection>| it.recorder.as_ref().is_some_and(|it| it.key() == key);
+        self.connections.borrow().values().filter(is_its).map(|it| it.id).collect()
     }
 }
 
@@ -160,9 +167,12 @@ impl Connection {
 
     /// Most clients show only the error's number, so the first refusal goes into the gateway's log.
     pub(super) fn note_failure(&self, failure: Failure) {
-        if matches!(failure, Failure::Fenced(_) | Failure::InDoubt | Failure::Outgrown)
-            && !self.has_been_fenced.replace(true)
+        if matches!(
+            failure,
+            Failure::Fenced(_) | Failure::InDoubt | Failure::Outgrown | Failure::OutOfScope
+        ) && !self.has_been_fenced.replace(true)
         {
+            self.recorder.iter().for_each(Recorder::note_refused);
             let Target { name, host, client_address, .. } = &self.target;
             let address = client_address.map(tracing::field::display);
             tracing::warn!(host, address, "refused a request for volume {name}: {failure}");

@@ -26,6 +26,7 @@ impl Backend {
     /// Passes on the placements of the groups that an earlier run has written to, now or once
     /// they are listed.
     pub(in crate::gateway) fn follow_groups_of(&self, points: &Acknowledged) {
+        self.follow_passes();
         let groups = points.keys().map(|(group, _)| *group).collect();
         self.inherited_groups.borrow_mut().clone_from(&groups);
         self.update_idle_placements(groups, &self.volumes.current());
@@ -35,6 +36,7 @@ impl Backend {
     pub(in crate::gateway) async fn follow_directory(self: Rc<Backend>) {
         let mut volumes = self.volumes.clone();
         while volumes.changed().await {
+            self.follow_passes();
             let directory = volumes.current();
             let mut idle = self.inherited_groups.borrow().clone();
             idle.extend(self.placements.borrow().keys());
@@ -47,6 +49,19 @@ impl Backend {
                 self.machine.tell(GatewayInput::Host(*id, HostEvent::Barred(bar)));
             }
             self.update_idle_placements(idle, &directory);
+        }
+    }
+
+    /// Gives the state machine the directory's passes, unless it has them.
+    pub(super) fn follow_passes(&self) {
+        let mut directory = self.passes_from.borrow_mut();
+        let directory = directory.borrow_and_update();
+        if directory.has_changed() {
+            let all = directory
+                .volumes
+                .values()
+                .filter_map(|it| Some((it.address.group, it.pass.clone()?)));
+            self.machine.tell(GatewayInput::Passes(all.collect()));
         }
     }
 

@@ -110,6 +110,10 @@ impl Machine for &SharedMachine {
         self.is_stirred.get()
     }
 
+    fn due_heartbeats(&self, now: Instant, peers: &mut Vec<Peer>) {
+        self.get().due_heartbeats(now, peers);
+    }
+
     fn take_rejections(&mut self) -> BTreeMap<Peer, Rejection> {
         self.gateway.borrow_mut().take_rejections()
     }

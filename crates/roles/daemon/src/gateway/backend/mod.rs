@@ -68,6 +68,8 @@ const DISK_SUSPECT_FOR: Duration = Duration::from_secs(60);
 pub(super) struct Backend {
     machine: Rc<SharedMachine>,
     volumes: Volumes,
+    /// It has seen the directory whose passes the state machine has.
+    passes_from: RefCell<watch::Receiver<twinsite_api::sync::Directory>>,
     acl: ExportAcl,
     revoked: twinsite_identity::Revoked,
     in_force: InForce,
@@ -112,6 +114,7 @@ impl Backend {
         Backend {
             machine: Rc::new(SharedMachine::new(gateway, Saves::new(points, saves_in_background))),
             answers,
+            passes_from: volumes.unseen().into(),
             volumes,
             acl,
             revoked,

@@ -186,6 +186,7 @@ impl Backend {
             HostEffect::Admitted => Notice::Admitted,
             HostEffect::Check(check, proof) => Notice::Check(check, proof),
             HostEffect::DropCheck(check) => Notice::DropCheck(check),
+            HostEffect::Lapsed => Notice::Lapsed,
             HostEffect::CountUnread { of } => {
                 if let Some(at_most) = front_ends.iter_mut().find_map(|it| it.unread_replies(id)) {
                     self.machine.tell_of_host(clock::now(), id, HostEvent::Unread { of, at_most });

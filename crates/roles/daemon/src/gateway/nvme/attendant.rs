@@ -120,7 +120,7 @@ impl Attendant {
     async fn open_paths(&self, mut summoned: watch::Receiver<()>) {
         while summoned.changed().await.is_ok() {
             let due = self.with(Controller::paths_to_open).unwrap_or_default();
-            join_all(due.into_iter().map(|(id, entitlement)| self.open(id, entitlement))).await;
+            join_all(due.into_iter().map(|(id, it)| self.open(id, it))).await;
             if self.with(|it| it.is_unserved()) == Some(true) {
                 sleep(PROBE_PERIOD).await;
                 summoned.mark_changed();
@@ -129,8 +129,11 @@ impl Attendant {
     }
 
     async fn open(&self, id: u32, entitlement: Entitlement) {
-        let identity =
-            Identity::Host { attached: entitlement.attached, host_id: self.connect.host_id };
+        let identity = Identity::Host {
+            attached: entitlement.attached,
+            host_id: self.connect.host_id,
+            keep_alive: self.connect.keep_alive,
+        };
         let opened = self.backend.connect(&self.caller.target(&entitlement), identity, None).await;
         self.backend
             .with_front_end(|it: &mut Nvme| it.take_path(self.admin, (id, &entitlement), opened));

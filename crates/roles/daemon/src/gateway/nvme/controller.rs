@@ -56,6 +56,8 @@ pub(super) struct Controller {
     is_view_old: bool,
     /// The questions whether the host is still there, each with its path and the number of its round.
     pub(super) checks: Vec<(CheckId, u32, u64)>,
+    /// Those that need an echo, each with its path and the count of pulses that is one.
+    pub(super) echoes: Vec<(CheckId, u32, u64)>,
     /// It tells the attendant of paths to open. Dropping it ends that.
     summons: watch::Sender<()>,
 }
@@ -102,6 +104,7 @@ impl Controller {
             closed,
             is_view_old,
             checks,
+            echoes: Vec::new(),
             summons,
         };
         controller.expose(namespaces);
@@ -194,6 +197,7 @@ impl Controller {
             self.failed.push((ticket, status));
         }
         self.checks.retain(|it| it.1 != id);
+        self.echoes.retain(|it| it.1 != id);
         self.active.swap_remove(&id);
         self.summons.send_replace(());
     }
@@ -231,6 +235,10 @@ impl Controller {
             self.is_view_old = true;
             self.summons.send_replace(());
         }
+    }
+
+    pub(super) fn reopen(&mut self, id: u32) {
+        self.close(id, State::Closed, Status::PATH_ERROR);
     }
 
     pub(super) fn note_unserved(&mut self, id: u32) {
@@ -317,9 +325,10 @@ impl Controller {
         intake.drop_fetch(handle, fetch);
     }
 
-    /// Something has come that the host has sent after this `round` of checks had begun.
-    pub(super) fn note_host_seen(&mut self, round: u64, intake: &Intake<'_, Nvme>) {
-        for (check, path, _) in self.checks.extract_if(.., |it| it.2 <= round) {
+    /// Something has come that the host has sent after this `round` of checks had begun, and it has sent so many `pulses`.
+    pub(super) fn note_host_seen(&mut self, round: u64, pulses: u64, intake: &Intake<'_, Nvme>) {
+        let echoes = self.echoes.extract_if(.., |it| it.2 <= pulses);
+        for (check, path, _) in self.checks.extract_if(.., |it| it.2 <= round).chain(echoes) {
             let handle = self.paths[&path].handle().expect("a path's checks end with it");
             intake.seen(handle, check, true, 0);
         }

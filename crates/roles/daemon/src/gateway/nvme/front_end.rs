@@ -16,7 +16,7 @@ use twinsite_nvme::auth::Secrets;
 use twinsite_nvme::target::{
     Admission, Connect, Ending, Event, Greeting, OUTPUT_MAX, QueueId, Subsystem, TICK, Ticket,
 };
-use twinsite_protocol::gateway::{Accepted, ConnectionId};
+use twinsite_protocol::gateway::{Accepted, ConnectionId, Proof};
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::util::tables::UnorderedMap;
 
@@ -241,7 +241,7 @@ impl Nvme {
         }
         if let Some(controller) = controller.filter(|_| ending.is_none() && socket.slot.is_none()) {
             if has_spoken {
-                controller.note_host_seen(socket.empty_in, intake);
+                controller.note_host_seen(socket.empty_in, subsystem.pulses(queue), intake);
             }
             controller.advance(now, subsystem, intake);
             controller.settle(subsystem);
@@ -402,7 +402,14 @@ impl FrontEnd for Nvme {
         let io = controller.io;
         match notice {
             Notice::Admitted => {}
+            Notice::Lapsed => _ = self.with_controller(admin, |it| it.reopen(path)),
             Notice::DropCheck(check) => return controller.checks.retain(|it| it.0 != check),
+            // The first keep-alive may have been held up. A host sends the second once that has been answered.
+            Notice::Check(check, Proof::Echo) => {
+                let Socket { shard, queue, .. } = self.sockets[&admin];
+                let pulses = self.shards[&shard].subsystem.pulses(queue);
+                return controller.echoes.push((check, path, pulses + 2));
+            }
             // Only what comes after a socket has been found empty shows that the host is there now.
             Notice::Check(check, _) => {
                 self.check_round += 1;
@@ -423,7 +430,7 @@ impl FrontEnd for Nvme {
         result: Result<Outcome, Failure>,
     ) {
         let Some(&Socket { shard, admin, .. }) = self.sockets.get(&id) else { return };
-        if matches!(result, Err(Failure::Unavailable))
+        if matches!(result, Err(Failure::Unavailable | Failure::OutOfScope))
             && let Some(admin) = admin.filter(|_| self.paths.contains_key(&connection))
         {
             self.with_controller(admin, |it| it.note_unserved(path));
@@ -450,7 +457,7 @@ impl FrontEnd for Nvme {
         !self.answered.is_empty()
     }
 
-    /// A host that has registered sends no write again by the same path, so the log keeps none for it.
+    /// A registered host shows that by its payloads.
     fn has_read_all_replies(&mut self, _: ConnectionId) -> bool {
         false
     }

@@ -10,6 +10,10 @@ use twinsite_protocol::types::fence::{
 };
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::time::Instant;
+use twinsite_protocol::types::validate::PART_MAX;
+
+// A write must be one entry of the log, so that a bounce leaves none of it in place.
+const _: () = assert!(twinsite_nvme::TRANSFER_MAX as u64 <= PART_MAX);
 
 fn extent(target::Extent { offset, len }: target::Extent) -> Extent {
     Extent { offset, len }
@@ -70,13 +74,14 @@ pub(super) fn refusal(failure: Failure) -> Option<Status> {
 
 fn status(failure: Failure) -> Status {
     match failure {
-        Failure::Unavailable | Failure::SiteHeld => Status::PATH_INACCESSIBLE,
+        Failure::Unavailable | Failure::SiteHeld | Failure::OutOfScope => Status::PATH_INACCESSIBLE,
+        _ if !failure.ends_retries() => Status::PATH_ERROR,
         Failure::BadReservation => Status::INVALID_FIELD,
         Failure::Fenced(_) | Failure::TooManySeats => Status::RESERVATION_CONFLICT,
         Failure::Lost => Status::UNRECOVERED_READ_ERROR,
         Failure::NoSpace => Status::CAPACITY_EXCEEDED,
         Failure::OutOfRange => Status::OUT_OF_RANGE,
-        _ => Status::PATH_ERROR,
+        _ => Status::INTERNAL_ERROR,
     }
 }
 

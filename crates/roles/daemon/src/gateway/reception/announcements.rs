@@ -29,6 +29,9 @@ impl Reception {
         if !matches!(caller.origin, Origin::Unix(_)) {
             return refuse("a guest can be announced only on the gateway's Unix socket");
         }
+        if let Ok(call) = serde_json::from_slice(data) {
+            return self.answer_keeper(call, caller).await;
+        }
         let Some(announcement) = serde_json::from_slice(data).ok().filter(is_valid) else {
             return refuse(Announcement::MALFORMED);
         };

@@ -5,6 +5,7 @@ mod claims;
 mod departures;
 mod guests;
 mod handshake;
+mod keeper;
 mod snapshots;
 
 use std::cell::RefCell;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use twinsite_formats::InForce;
 use twinsite_nbd::{Bitmap, Caller, Client, Export, Exports, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity, Owners};
+use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::outcome::Failure;
 
 use self::snapshots::{NO_CLAIM, SnapshotExport};
@@ -34,6 +36,7 @@ pub(super) struct Reception {
     pub(super) owners: RefCell<Owners>,
     pub(super) lanes: Vec<Inbox>,
     pub(super) in_force: InForce,
+    pub(super) site: Site,
 }
 
 impl Reception {

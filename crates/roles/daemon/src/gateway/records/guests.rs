@@ -121,7 +121,11 @@ impl Guest {
 
     /// The seat that it has been given for this export, if any.
     pub(in crate::gateway) fn seat_on(&self, export: &str) -> Option<String> {
-        self.seated.contains(export).then(|| format!("guest-{}", self.id()))
+        self.seated.contains(export).then(|| Guest::seat_for(self.id()))
+    }
+
+    pub(in crate::gateway) fn seat_for(guest: GuestId) -> String {
+        format!("guest-{guest}")
     }
 
     pub(in crate::gateway) fn written(&self) -> impl Iterator<Item = &String> {
@@ -231,6 +235,11 @@ impl Guests {
             }
             Some((disk, guest.id()))
         })
+    }
+
+    /// Those whose processes have been seen, the oldest first.
+    pub(in crate::gateway) fn running(&self) -> impl Iterator<Item = (&Guest, Process)> {
+        self.prepared.iter().filter_map(|it| Some((it, it.process()?)))
     }
 
     pub(super) fn processes(&self) -> impl Iterator<Item = Process> {

@@ -62,6 +62,8 @@ pub(super) struct Records {
     closed: RefCell<HashMap<Key, ProcessRecord>>,
     /// The guests that the last sweep has found ended. They stay until the next, for the hook's last word.
     ended_guests: RefCell<HashSet<Process>>,
+    /// See [`KnownGuest::was_refused`](twinsite_api::KnownGuest::was_refused).
+    refused_guests: RefCell<HashSet<Process>>,
 }
 
 /// A process, and the export name that it has asked for.
@@ -199,6 +201,7 @@ impl Records {
             stand_ins: RefCell::default(),
             closed: RefCell::default(),
             ended_guests: RefCell::default(),
+            refused_guests: RefCell::default(),
         })
     }
 
@@ -306,6 +309,16 @@ impl Records {
             spawn_local(save).await??;
         }
         Ok(result)
+    }
+
+    pub(super) fn was_refused(&self, process: Process) -> bool {
+        self.refused_guests.borrow().contains(&process)
+    }
+
+    pub(super) fn set_refused(&self, process: Process, was_refused: bool) {
+        let mut refused = self.refused_guests.borrow_mut();
+        refused.retain(|it| *it != process && self.guests().has(*it));
+        refused.extend(was_refused.then_some(process));
     }
 
     pub(super) fn watch(&self, process: Process) {

@@ -11,14 +11,24 @@ use super::{Key, RECORDS_MAX, Records};
 
 /// A connection sends one message at a time.
 #[derive(Clone)]
-pub(in crate::gateway) struct Recorder(mpsc::UnboundedSender<Message>);
+pub(in crate::gateway) struct Recorder(mpsc::UnboundedSender<Message>, Key);
 
 enum Message {
     Save(ProcessRecord, oneshot::Sender<io::Result<ProcessRecord>>),
+    Refused,
     Closed { is_farewell: bool },
 }
 
 impl Recorder {
+    pub(in crate::gateway) fn key(&self) -> &Key {
+        &self.1
+    }
+
+    /// A fence has refused a request, for the first time on this connection.
+    pub(in crate::gateway) fn note_refused(&self) {
+        let _ = self.0.send(Message::Refused);
+    }
+
     /// Saves the record for as long as the process lives, and returns what is kept.
     pub(in crate::gateway) fn save(
         &self,
@@ -49,6 +59,7 @@ impl Records {
     ) -> (Recorder, JoinHandle<Option<ProcessRecord>>) {
         let (this, (sender, mut messages)) = (self.clone(), mpsc::unbounded_channel());
         *self.connections.borrow_mut().entry(key.clone()).or_default() += 1;
+        let recorder = Recorder(sender, key.clone());
         let task = spawn_local(async move {
             let (mut is_done, mut was_closed) = (false, false);
             while let Some(message) = messages.recv().await {
@@ -62,6 +73,7 @@ impl Records {
                         };
                         let _ = answer.send(save.await);
                     }
+                    Message::Refused => this.set_refused(key.0, true),
                     Message::Closed { is_farewell } => {
                         was_closed = true;
                         is_done = key.1.contains('@') || is_farewell && this.guests().has(key.0);
@@ -87,6 +99,6 @@ impl Records {
             *is_whole = this.rewrite(None).await.is_ok();
             Some(record)
         });
-        (Recorder(sender), task)
+        (recorder, task)
     }
 }

@@ -45,6 +45,9 @@ impl GroupHealth<'_> {
             heard_by_witness: lanes.iter().all(|it| self.is_heard_by_witness(it.node)),
             missing: self.missing.contains(&worst.node),
             too_slow: copies.iter().any(|copy| copy.slowness.is_some()),
+            is_new: self.config().is_some_and(|config| {
+                config.placements().all(|it| !it.node.shares_disk_with(worst.node))
+            }),
             leaving: !self.group.is_placed_on(worst.node),
             repaired_bytes: copies.iter().fold(0, |sum, it| it.repaired_bytes.saturating_add(sum)),
             possible_loss: copies.iter().any(|copy| copy.unvouched),

@@ -72,8 +72,11 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
     view.waited_seconds =
         state.reconfig_debounce.has_waited(group.id, &view.waiting_for, state.now).as_secs();
     view.written_elsewhere = state.writers.are_elsewhere(group);
-    view.encrypted =
-        group.placements.iter().any(|it| state.reports.encrypts(it.node.disk()) == Some(true));
+    let holders = || group.holders().map(|it| it.node);
+    view.encrypted = holders().any(|it| super::encryption::surely_encrypts(state, it));
+    view.encryption_unknown_at =
+        state.fleet.names(holders().filter(|it| super::encryption::encrypts(state, *it).is_none()));
+    view.warnings.extend(super::encryption::warnings(state, group));
     if group.shards().any(|shard| health.has_lost_blocks(shard)) {
         let former = state.reports.former(group).filter(|it| state.reports.hears(*it, state.now));
         view.warnings
@@ -222,6 +225,9 @@ impl<'a> GroupHealth<'a> {
             prefer_auto: group.prefer_auto,
             written_elsewhere: false,
             encrypted: false,
+            encryption_unknown_at: Vec::new(),
+            fenced_hosts: group.fenced_hosts.iter().cloned().collect(),
+            labels: group.labels.clone(),
             options: GroupOptions {
                 shards: bundles.among_first(group.options.shards),
                 ..group.options

@@ -71,7 +71,7 @@ impl<'a> GroupHealth<'a> {
     }
 
     /// Whether the source of `node` has had time to reach it, and does not.
-    pub(super) fn is_cut_off(&self, node: NodeId) -> bool {
+    pub(crate) fn is_cut_off(&self, node: NodeId) -> bool {
         let is_away = |it: &ResyncStatus| it.joiner == node && it.state == ResyncState::Away;
         let misses = |it: &&ReplicaStatus| {
             it.resyncs.iter().any(is_away) && !it.within_reach.contains(&node)

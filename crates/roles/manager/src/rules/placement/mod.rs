@@ -55,6 +55,7 @@ pub(crate) struct NodeInfo<'a> {
     /// What its copies hold.
     pub used_bytes: u64,
     pub short_of_room: bool,
+    pub encrypts: bool,
     /// Whether the node is unused, and some other node has failed to connect to it.
     pub unreached: bool,
     /// Whether the node may be given new placements.
@@ -69,6 +70,8 @@ pub(crate) struct Placer {
     shared: Vec<u32>,
     sites: [OpenNodes; 2],
     loads: Loads,
+    /// For each site, whether new shards go only to nodes that encrypt.
+    pub encrypts_new_shards: [bool; 2],
 }
 
 /// One node's failure domains and capacity, and the load that it has been given.
@@ -81,6 +84,7 @@ struct NodeLoad {
     free_bytes: u64,
     usable_bytes: u64,
     short_of_room: bool,
+    encrypts: bool,
     unreached: bool,
     open: bool,
     weight: f64,
@@ -114,6 +118,7 @@ struct PlacementRequest<'a> {
     copies_per_site: u8,
     /// Why the copy moves. `None` if it replaces none.
     reason: Option<MoveReason>,
+    must_encrypt: bool,
 }
 
 impl Placer {
@@ -129,6 +134,7 @@ impl Placer {
             shared: vec![0; infos.len() * infos.len()],
             sites: Default::default(),
             loads,
+            encrypts_new_shards: [false; 2],
         };
         for (index, info) in infos.into_iter().enumerate() {
             let capacity = info.capacity_bytes.max(1) as f64;
@@ -145,6 +151,7 @@ impl Placer {
                 free_bytes: info.free_bytes,
                 usable_bytes: info.free_bytes.saturating_add(info.used_bytes),
                 short_of_room: info.short_of_room,
+                encrypts: info.encrypts,
                 unreached: info.unreached,
                 open: info.open,
                 weight: 0.0,
@@ -229,6 +236,7 @@ impl Placer {
                 peers: &replica_set,
                 copies_per_site,
                 reason: None,
+                must_encrypt: self.encrypts_new_shards[site.index()],
             };
             replica_set.push(self.choose(&request, taken)?.0);
         }
@@ -253,6 +261,7 @@ impl Placer {
     fn choose(&self, request: &PlacementRequest, taken: &[usize]) -> Option<(usize, Rank)> {
         let open = self.sites[request.site.index()].all.iter().copied();
         open.filter(|node| !taken.contains(node) && !request.peers.contains(node))
+            .filter(|node| self.nodes[*node].encrypts >= request.must_encrypt)
             .map(|node| (node, self.rank(node, request)))
             .reduce(|best, next| if next.1 < best.1 { next } else { best })
     }
@@ -270,6 +279,7 @@ impl Placer {
         let mut lanes = group.holders().map(|it| it.node).chain(former.iter().copied());
         !node.has_a_move()
             && !node.unreached
+            && node.encrypts >= self.nodes[from].encrypts
             && lanes.all(|lane| lane.disk() != node.node)
             && self.shared_domain(to, peers) <= self.shared_domain(from, peers)
     }

@@ -15,6 +15,8 @@ pub(crate) enum MoveReason {
     /// The node has no room for the copy to catch up. The node that it was to replace takes it back, or
     /// else one with more room takes it.
     NoRoom,
+    /// The node cannot reach the other site's copy, which it should catch up.
+    CutOff,
     /// The site's other copy is on the same machine. The copy moves only if that parts them.
     SharedHost,
     /// The members have lost blocks, which the node that the new one was to replace may have.
@@ -77,6 +79,7 @@ impl Placer {
             peers: &peers,
             copies_per_site,
             reason: Some(reason),
+            must_encrypt: old.is_some_and(|it| self.nodes[it].encrypts),
         };
 
         // Rank the nodes without the old placement, because its partnerships will end with the
@@ -149,6 +152,7 @@ impl Placer {
             peers: &peers,
             copies_per_site: 2,
             reason: None,
+            must_encrypt: self.nodes[self.index(first.node)?].encrypts,
         };
         let (new, _) = self.choose(&request, &taken)?;
         self.add_placement(new, &peers, weight);

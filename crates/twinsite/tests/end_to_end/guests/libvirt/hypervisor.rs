@@ -52,7 +52,10 @@ impl Hypervisor {
         }
         let mut unshare = Command::new("unshare");
         unshare.args(NAMESPACES.split(' ')).args(["sh", SCRIPT, site]);
-        unshare.arg(Path::new(&lab.socket(site)).parent().unwrap()).current_dir(&folder);
+        unshare
+            .arg(Path::new(&lab.socket(site)).parent().unwrap())
+            .arg(TWINSITE)
+            .current_dir(&folder);
         let hypervisor = Hypervisor { folder, process: unshare.spawn().unwrap() };
         eventually("libvirtd answers", || works(&mut hypervisor.virsh("list")));
         hypervisor
@@ -78,15 +81,27 @@ impl Hypervisor {
 
     /// Says whether a command of `qemu-io` succeeds on the disk that has this volume.
     pub(super) fn io(&self, verb: &str, volume: &str) -> bool {
+        self.io_at(verb, volume, "1M")
+    }
+
+    pub(super) fn io_at(&self, verb: &str, volume: &str, offset: &str) -> bool {
         let log = || fs::read_to_string(self.folder.join("log/libvirt/qemu/vm.log")).unwrap();
         let (before, mut said) = (log().len(), String::new());
-        let line = format!("qemu-io -d /machine/peripheral/ua-{volume} \"{verb} 1M 4k\"");
+        let line = format!("qemu-io -d /machine/peripheral/ua-{volume} \"{verb} {offset} 4k\"");
         let answer = self.virsh("qemu-monitor-command vm --hmp").arg(line).succeeds();
         eventually("QEMU reports the request", || {
             said = answer.clone() + &log()[before..];
             said.contains("ops/sec") || said.contains("failed")
         });
         said.contains("ops/sec")
+    }
+
+    pub(super) fn state(&self) -> String {
+        self.virsh("domstate vm --reason").succeeds().trim().into()
+    }
+
+    pub(super) fn keepers_log(&self) -> String {
+        fs::read_to_string(self.folder.join("keeper.log")).unwrap_or_default()
     }
 
     pub(super) fn await_mark(&self) {
@@ -101,5 +116,8 @@ impl Hypervisor {
 impl Drop for Hypervisor {
     fn drop(&mut self) {
         let _ = self.process.kill().and_then(|()| self.process.wait());
+        if std::thread::panicking() {
+            eprintln!("--- the keeper of {}\n{}", self.folder.display(), self.keepers_log());
+        }
     }
 }

@@ -1,20 +1,31 @@
 //! What operators do with guests under a real libvirt that has the packaged hook.
 
 mod hypervisor;
+mod unattended;
 
 use std::fs;
 
 use self::hypervisor::Hypervisor;
 use crate::harness::{Expect, Host, Lab, Way, eventually, noise};
 
-/// Runs a test with a hypervisor at each site, and the volumes `v` and `w`.
-fn with_hypervisors(test: impl FnOnce(&Lab, &Hypervisor, &Hypervisor)) {
+/// One with the volumes `v` and `w`, if hypervisors can run here.
+fn lab_for_hypervisors(options_of_group: &str) -> Option<Lab> {
     if !Hypervisor::can_run() {
-        return eprintln!("SKIPPED: this test needs libvirtd, and the right to make namespaces");
+        eprintln!("SKIPPED: this test needs libvirtd, and the right to make namespaces");
+        return None;
     }
-    let lab = Lab::with_volume("8MiB");
-    lab.admin("volume create w --group g --size 8MiB").succeeds();
+    let lab = Lab::up("");
+    lab.admin(&format!("group create g --prefer a {options_of_group}")).succeeds();
+    for volume in ["v", "w"] {
+        lab.admin(&format!("volume create {volume} --group g --size 8MiB")).succeeds();
+    }
     lab.wait_in_sync();
+    Some(lab)
+}
+
+/// Runs a test with a hypervisor at each site.
+fn with_hypervisors(test: impl FnOnce(&Lab, &Hypervisor, &Hypervisor)) {
+    let Some(lab) = lab_for_hypervisors("") else { return };
     describe(&lab, &(disk("v") + &disk("w")));
     test(&lab, &Hypervisor::start(&lab, "a"), &Hypervisor::start(&lab, "b"));
 }

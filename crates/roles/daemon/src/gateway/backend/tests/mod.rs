@@ -141,6 +141,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
         let (owners, (inbox, orders)) = (Owners::new(Site::A, NonZeroU8::MIN).into(), Inbox::new());
         let reception = Rc::new_cyclic(|this| Reception {
             this: this.clone(),
+            site: twinsite_protocol::types::ids::Site::A,
             anonymous: crate::gateway::anonymous::AnonymousRule::allowing(),
             volumes,
             acl,

@@ -44,6 +44,7 @@ impl Cluster {
             free_bytes: 50 * TIB,
             used_bytes: 0,
             short_of_room: false,
+            encrypts: false,
             unreached: false,
             open: true,
         }));

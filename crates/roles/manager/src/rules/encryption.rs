@@ -1,0 +1,77 @@
+//! Which nodes encrypt, and what that means for the copies and backups of a group.
+//!
+//! No node encrypts before [`Version::TAGGED`] is in force. From then on the catalog has what each node last said.
+
+use twinsite_api::admin::AdminState;
+use twinsite_protocol::types::ids::{NodeId, Site};
+use twinsite_protocol::types::version::Version;
+
+use crate::catalog::{Edit, Group, Node, Record};
+use crate::state::State;
+
+/// `None` if nobody knows, as after the loss of the catalog.
+pub(crate) fn encrypts(state: &State, node: NodeId) -> Option<bool> {
+    let reported = state.reports.disk(node.disk()).map(|disk| disk.master_key.is_some());
+    let is_too_early = state.versions.in_force.get() < Version::TAGGED;
+    reported.or_else(|| state.encrypts.get(&node.disk()).copied()).or(is_too_early.then_some(false))
+}
+
+pub(crate) fn surely_encrypts(state: &State, node: NodeId) -> bool {
+    encrypts(state, node) == Some(true)
+}
+
+/// Whether new shards go only to the site's nodes that encrypt.
+pub(crate) fn is_used_at(state: &State, site: Site) -> bool {
+    state.fleet.present().any(|it| it.site == site && surely_encrypts(state, it.id))
+}
+
+pub(crate) fn nodes_for_new_shards(state: &State, site: Site) -> impl Iterator<Item = &Node> {
+    let is_used = is_used_at(state, site);
+    state.fleet.in_service(site).filter(move |it| !is_used || surely_encrypts(state, it.id))
+}
+
+/// The other nodes in service that are not lost, and may have the copies of `node`.
+pub(crate) fn successors<'a>(state: &'a State, node: &'a Node) -> impl Iterator<Item = &'a Node> {
+    let must_encrypt = surely_encrypts(state, node.id);
+    state.fleet.in_service(node.site).filter(move |it| {
+        it.id != node.id
+            && !state.failure_detector.is_lost(it.id)
+            && (!must_encrypt || surely_encrypts(state, it.id))
+    })
+}
+
+/// Names each lost or leaving node whose copy could move only to a node that does not encrypt.
+pub(crate) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = String> {
+    let is_free = |node: &Node| !group.is_placed_on(node.id);
+    let nodes = group.first_placements().filter_map(|it| state.fleet.get(it.node));
+    let stranded = nodes.filter(move |node| {
+        (node.duty != AdminState::InService || state.failure_detector.is_lost(node.id))
+            && surely_encrypts(state, node.id)
+            && !successors(state, node).any(is_free)
+    });
+    stranded.map(|Node { name, site, .. }| {
+        format!(
+            "its copy on {name} is encrypted, and can move only to another node of site {site} that \
+             encrypts; give one a master key and an empty folder"
+        )
+    })
+}
+
+/// Saves what the nodes have said, if that is new.
+pub(crate) fn edit(state: &State) -> Option<Edit> {
+    let is_new = |node: &Node| encrypts(state, node.id) != state.encrypts.get(&node.id).copied();
+    (state.versions.recorded >= Some(Version::TAGGED) && state.fleet.nodes().iter().any(is_new))
+        .then(|| Edit::Put(record(state)))
+}
+
+pub(super) fn record(state: &State) -> Record {
+    let mut known = state.encrypts.clone();
+    known
+        .extend(state.fleet.nodes().iter().filter_map(|it| Some((it.id, encrypts(state, it.id)?))));
+    Record::Encrypts(known)
+}
+
+/// Words that follow "node" in a refusal to move or double a copy that is on `node`.
+pub(crate) fn kind_needed(state: &State, node: NodeId) -> &'static str {
+    if surely_encrypts(state, node) { ", among those that encrypt" } else { "" }
+}

@@ -1,0 +1,53 @@
+# Telling a registered host's repeat from a new write
+
+## The problem
+An NVMe host's write took effect, its path broke before the answer, and another host overwrote those sectors. The first host sent the write again, which [undid the other's](pairs-of-0.5.md).
+[NBD's grants](repeats-until-read.md) end that doubt with an error. A host with several paths is promised none, and it sets a lock word to the same bytes by another path with no fault at all.
+
+## The rule
+It is NBD's: a write is kept until its answer has been read, and a write that is alike an overwritten one never lands while it may be its repeat. What is new is how much can be found out.
+
+| Fact | Who knows it | How the log hears |
+|---|---|---|
+| The host has read an answer | Its payload for a later write shows that, since the request for it came behind the answer. | In that write's token, so there are no rounds and a path keeps little more than what is in flight. |
+| The host will never get a success | The path's gateway, when it bounces a write that may have landed in part, or sees the path close | One entry, before the path's next write |
+| The host still has the old path, so it has repeated nothing | That gateway, from two keep-alives | The log asks when it bounces the write in doubt. |
+
+If none of them is known within 5 s, the write gets one error. That takes a lost path, an answer that may have been sent, another host's write in between, and the same bytes.
+
+| Option | Why not |
+|---|---|
+| Acknowledge every match without applying it | A lock word that is set again after a gateway's crash would be lost in silence. |
+| Refuse every match from another path | Round-robin would get errors with no fault, and so would a large write that we bounced ourselves. |
+| NBD's table, with a digest for each part | Linux splits a merged request when it fails over, so the repeat has other bounds. This one has a digest for each sector. |
+| Take TCP's acknowledgement for a read answer | A proxy acknowledges what it then loses. |
+| Take any keep-alive for proof of the path | It may have been held up on the broken path. The second was sent after the first had been answered. |
+| Keep nothing while a volume is not shared, as for NBD | The outline that stands for those writes would fail a cluster's first mount after a reboot. Hosts keep so little that they can do it always. |
+| Name writes by their marks | Several writes share one, so a success could have passed for a failure. They have serials. |
+| Hold the other host's write until the doubt has ended | An idle host never shows that it has read its last answer. |
+
+## No repeat succeeds without landing
+The first rule absorbed every repeat of a write that was known to have had no success, by any path that was older than the write. To spare two errors in the audit's cuts, each path even named the first of its controller.
+That was a guess: that the host always sends such a write again. A program that sent raw commands gave up an unanswered write, read another host's bytes, and wrote its own anew 3 s later. That write [succeeded and changed nothing](pairs-of-0.5.md).
+
+| Option | Why not, or why |
+|---|---|
+| Give an error once the host has read those sectors, or after some seconds | It makes the loss rarer, and does not end it. Reads are not in the log and may go by another gateway, and a quiet path has no clock for the log's entries. |
+| Apply the repeat if nobody has read the first attempt | That is right for both cases, but the log would have to hear of every read. |
+| Refuse every such repeat | It ends the loss. But a large write that we bounce in part would get errors with no fault at all, which P13 forbids. The simulator's hosts met that 59 and 86 times in two calm runs. |
+| Refuse it after any fault, and absorb only what we have bounced in part | Built first, as "Refuse the repeat of an NVMe write that its host may have given up". It left the loss for writes of over 32 KiB, which we took for unavoidable. A second reader refuted that: a write lands in part only because we cut it. |
+| Take no command of over 32 KiB | It would cut reads too, and cost four commands for one. |
+| **Log a command as one entry, and refuse every such repeat** | Chosen. A bounced write has then landed nowhere, and nothing ever succeeds without landing. The absorbing, and the record of a controller's first path, are deleted. |
+
+The audit then failed in three runs of three, with errors at the surviving site. A host with one write in flight is silent throughout a failover, so its write was bounced although it had landed, and absorbing had hidden that.
+On a shared volume such a write now waits for the host's next keep-alive. At first that held a host without keep-alives for 9 s, so such a host is still bounced.
+
+It has three prices. Two hosts that write the same sectors at once get an error if one's path closes or is cut off, as they already did at a gateway's death.
+A trim of several ranges is still several entries, so it can get that error with no fault, if another host writes into a range while it is being bounced.
+With round-robin such a trim could also be bounced for ever, which the independent check found: each attempt landed the range that made the next one late. A path now asks for a fresh mark after it has bounced one.
+To tell Linux that a command has one range would spare it the error, but it has not been tried with Linux, so it is not done.
+And a small write can wait behind 128 KiB of an NVMe host's in place of 32, which is 0.1 ms on 10 Gb/s and 1 ms on 1 Gb/s. That was computed, and not measured.
+
+## Checks
+The simulator's `resends::paths` has three hosts write two values each, with stalled, broken and killed paths. It fails on a repeat that lands, on a new write that does not, and on an error that was not needed.
+Its referee could not be used, because that tells writes apart by their bytes. The cost of the digests on `peak` over NVMe has not been measured.
