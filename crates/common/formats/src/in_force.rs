@@ -228,7 +228,7 @@ mod tests {
         let start = || InForce::read_as(folder.path(), NEW).unwrap();
         let rolling = start();
         rolling.hear(Version::SNAPSHOTS);
-        assert!(rolling.check().unwrap_err().to_string().contains("goes through 0.4.1"));
+        assert!(rolling.check().unwrap_err().to_string().contains(ROUTE));
         let stopped = start();
         assert!(stopped.is_behind());
         stopped.hear(OLD);

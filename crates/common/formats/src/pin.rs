@@ -72,7 +72,7 @@ fn pin_bytes(name: &str, current: &Schema) {
         {
             panic!(
                 "{name} would not run beside version {version}: {change}.\nMark a new field \
-                 `since_20`, or list a new variant at the end of an enum in `ADDITIONS`. See \
+                 `since_21`, or list a new variant at the end of an enum in `ADDITIONS`. See \
                  docs/dev/formats.md."
             );
         }
@@ -87,7 +87,7 @@ pub(crate) fn runs_beside(
     current: &Schema,
     additions: &[Addition],
 ) -> Result<(), String> {
-    let current = &if version < Version::TAGGED { current.compact() } else { current.clone() };
+    let current = &current.with_fields_of(version);
     let mut held_back = current.clone();
     for (name, shape) in &mut held_back.types {
         let later = additions.iter().filter(|it| it.0 > version && it.1 == name.trim_matches('\''));
@@ -142,13 +142,14 @@ struct Comparison<'a> {
 
 impl Comparison<'_> {
     fn shapes(&self, old: &Shape, new: &Shape) -> Result<(), String> {
-        use Shape::{Enum, List, Named, Option, Since20, Struct, Tuple};
+        use Shape::{Enum, List, Named, Option, Since20, Since21, Struct, Tuple};
         match (old, new) {
             (Named(name), _) => self.named(name, new).map_err(|it| format!("{name} > {it}")),
             (_, Named(name)) => self.shapes(old, &self.new.types[name]),
-            (Option(old), Option(new)) | (List(old), List(new)) | (Since20(old), Since20(new)) => {
-                self.shapes(old, new)
-            }
+            (Option(old), Option(new))
+            | (List(old), List(new))
+            | (Since20(old), Since20(new))
+            | (Since21(old), Since21(new)) => self.shapes(old, new),
             (Tuple(old), Tuple(new)) if old.len() == new.len() => {
                 old.iter().zip(new).try_for_each(|(old, new)| self.shapes(old, new))
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use twinsite_protocol::types::version::Version;
 
 /// A struct's fields or an enum's variants, in order.
 pub(crate) type Members = Vec<(String, Shape)>;
@@ -26,6 +27,8 @@ pub(crate) enum Shape {
     List(Box<Shape>),
     /// A field that the compact encoding lacks.
     Since20(Box<Shape>),
+    /// One that version 20 lacks in the tagged encoding too.
+    Since21(Box<Shape>),
     Struct(Members),
     Enum(Members),
     #[serde(untagged)]
@@ -49,8 +52,13 @@ impl Schema {
 
     /// What the compact encoding has of it.
     pub(crate) fn compact(&self) -> Schema {
-        let types = self.types.iter().map(|(name, shape)| (name.clone(), shape.compact()));
-        Schema { root: self.root.compact(), types: types.collect() }
+        self.with_fields_of(Version::SAFEGUARDS)
+    }
+
+    /// Leaves out the fields that later versions have added.
+    pub(crate) fn with_fields_of(&self, version: Version) -> Schema {
+        let types = self.types.iter().map(|(name, it)| (name.clone(), it.with_fields_of(version)));
+        Schema { root: self.root.with_fields_of(version), types: types.collect() }
     }
 
     /// An option whose value may look like `None` in the tagged encoding, if there is any.
@@ -59,7 +67,9 @@ impl Schema {
         while let Some(shape) = shapes.pop() {
             match shape {
                 Shape::Option(some) if self.may_be_nil(some) => return Some(shape),
-                Shape::Option(it) | Shape::List(it) | Shape::Since20(it) => shapes.push(it),
+                Shape::Option(it) | Shape::List(it) | Shape::Since20(it) | Shape::Since21(it) => {
+                    shapes.push(it)
+                }
                 Shape::Struct(all) | Shape::Enum(all) => shapes.extend(all.iter().map(|it| &it.1)),
                 Shape::Tuple(all) => shapes.extend(all),
                 _ => {}
@@ -87,21 +97,26 @@ impl Schema {
 }
 
 impl Shape {
-    fn compact(&self) -> Shape {
-        let is_kept = |shape: &Shape| !matches!(shape, Shape::Since20(_));
+    fn with_fields_of(&self, version: Version) -> Shape {
+        let is_kept = |shape: &Shape| match shape {
+            Shape::Since20(_) => version >= Version::TAGGED,
+            Shape::Since21(_) => version >= Version::FACTS,
+            _ => true,
+        };
+        let held_back = |shape: &Shape| shape.with_fields_of(version);
         let members = |all: &Members| {
             let kept = all.iter().filter(|(_, shape)| is_kept(shape));
-            Members::from_iter(kept.map(|(name, shape)| (name.clone(), shape.compact())))
+            Members::from_iter(kept.map(|(name, shape)| (name.clone(), held_back(shape))))
         };
         match self {
-            Shape::Option(inner) => Shape::Option(inner.compact().into()),
-            Shape::List(item) => Shape::List(item.compact().into()),
+            Shape::Option(inner) => Shape::Option(held_back(inner).into()),
+            Shape::List(item) => Shape::List(held_back(item).into()),
+            Shape::Since20(inner) => Shape::Since20(held_back(inner).into()),
             Shape::Struct(fields) if members(fields).is_empty() => Shape::Tuple(Vec::new()),
             Shape::Struct(fields) => Shape::Struct(members(fields)),
             Shape::Enum(variants) => Shape::Enum(members(variants)),
             Shape::Tuple(items) => {
-                let mut kept =
-                    Vec::from_iter(items.iter().filter(|it| is_kept(it)).map(Shape::compact));
+                let mut kept = Vec::from_iter(items.iter().filter(|it| is_kept(it)).map(held_back));
                 if kept.len() == 1 { kept.remove(0) } else { Shape::Tuple(kept) }
             }
             other => other.clone(),

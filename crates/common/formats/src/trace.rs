@@ -11,7 +11,7 @@ use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _, MapAccess, SeqAccess,
     VariantAccess, Visitor,
 };
-use twinsite_protocol::util::since_20;
+use twinsite_protocol::util::{since_20, since_21};
 
 use crate::schema::{Schema, Shape};
 
@@ -30,6 +30,7 @@ enum Kind {
     Plain(Shape),
     Option,
     Since20,
+    Since21,
     List,
     Map,
     Tuple,
@@ -80,6 +81,7 @@ impl Node {
             Kind::Plain(shape) => shape,
             Kind::Option => Shape::Option(inner.remove(0).into()),
             Kind::Since20 => Shape::Since20(inner.remove(0).into()),
+            Kind::Since21 => Shape::Since21(inner.remove(0).into()),
             Kind::List => Shape::List(inner.remove(0).into()),
             Kind::Map => Shape::List(Shape::Tuple(inner).into()),
             Kind::Tuple if inner.len() == 1 => inner.remove(0),
@@ -166,6 +168,8 @@ impl<'de> Deserializer<'de> for &mut Node {
     ) -> Result<V::Value, Error> {
         if name == since_20::NAME {
             return visitor.visit_some(self.only_child(Kind::Since20));
+        } else if name == since_21::NAME {
+            return visitor.visit_some(self.only_child(Kind::Since21));
         }
         self.name = Some(name);
         self.deserialize_unit(visitor)

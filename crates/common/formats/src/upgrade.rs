@@ -129,7 +129,7 @@ impl Upgrade {
                     variants.get(bytes.copy::<usize>()?).ok_or(DeserializeBadEnum)?;
                 self.walk(outer, variant, bytes)
             }
-            Shape::Since20(_) => Ok(()),
+            Shape::Since20(_) | Shape::Since21(_) => Ok(()),
             Shape::Named(name) => self.convert(outer, name, bytes),
         }
     }

@@ -354,7 +354,7 @@ impl<P: Payload> Network<P> {
             false,
             self.ready.waker(peer, Channel::Heartbeat),
         );
-        if version >= Version::TAGGED {
+        if version >= Version::FACTS {
             heartbeat.hush();
         }
         let data =

@@ -299,7 +299,10 @@ impl DurableState {
         let version = self.replicas.values().map(|it| it.log.version()).max().unwrap_or_default();
         let settled = rest.replicas.values();
         let settled = settled.flat_map(|it| [it.layout.encoded(), it.wanted_fences.encoded()]);
-        let mut encoded = version.codec().encode_to_store(&rest, settled);
+        let mut encoded = match version >= Version::FACTS {
+            true => codec::encode_to_store(&rest, settled),
+            false => version.codec().encode(&rest),
+        };
         if !additions.is_empty() {
             codec::append(&additions, &mut encoded);
         }

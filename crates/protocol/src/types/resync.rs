@@ -9,6 +9,7 @@ use crate::types::config::{LogPoint, Timeline};
 use crate::types::extent::Extent;
 use crate::types::ids::{NodeId, ShardIndex, Site, VolumeId, newtype};
 use crate::types::position::Position;
+use crate::util::since_21;
 
 newtype! {
     /// One unbroken conversation between a source and a joiner.
@@ -92,6 +93,7 @@ pub struct Need {
     pub room: u64,
     pub free: u64,
     /// About how many bytes the joiner would free if it gave up what it has staged, if it may.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub staged: u64,
     /// The bytes a second that hosts write, if they are at risk.
     pub write_rate: u64,

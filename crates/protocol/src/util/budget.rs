@@ -13,7 +13,7 @@ use serde::de::{
 };
 
 use super::codec::Codec;
-use super::since_20;
+use super::{since_20, since_21};
 
 /// The most bytes that the lists of one message may take in memory.
 pub const MESSAGE_MEMORY_MAX: usize = 64 << 20;
@@ -102,7 +102,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
         name: &'static str,
         visitor: V,
     ) -> Result<V::Value, D::Error> {
-        match self.meter.codec == Codec::Tagged && name == since_20::NAME {
+        match self.meter.codec == Codec::Tagged && matches!(name, since_20::NAME | since_21::NAME) {
             true => self.deserialize_option(visitor),
             false => self.inner.deserialize_unit_struct(name, visitor),
         }

@@ -55,28 +55,21 @@ impl Codec {
         }
     }
 
-    /// The same for a large value that is stored often. It is several times quicker if tagged, and only
-    /// [`take`] and [`from_bytes`] read it. The `settled` values inside it are not encoded again.
-    pub(crate) fn encode_to_store<'a>(
-        self,
-        value: &impl Serialize,
-        settled: impl IntoIterator<Item = Encoded<'a>>,
-    ) -> Vec<u8> {
-        match self {
-            Codec::Compact => to_vec(value),
-            Codec::Tagged => {
-                let mut bytes =
-                    shapes::append(value, settled, vec![0; HEADER_LEN]).expect(ENCODABLE);
-                let header = header(bytes.len() - HEADER_LEN, NAMED_ONCE);
-                bytes[..HEADER_LEN].copy_from_slice(&header);
-                bytes
-            }
-        }
-    }
-
     pub fn of(encoded: &[u8]) -> Codec {
         if encoded.starts_with(&MARK) { Codec::Tagged } else { Codec::Compact }
     }
+}
+
+/// The tagged encoding of version 21 for a large value that is stored often. It is several times quicker,
+/// and only [`take`] and [`from_bytes`] read it. The `settled` values inside it are not encoded again.
+pub(crate) fn encode_to_store<'a>(
+    value: &impl Serialize,
+    settled: impl IntoIterator<Item = Encoded<'a>>,
+) -> Vec<u8> {
+    let mut bytes = shapes::append(value, settled, vec![0; HEADER_LEN]).expect(ENCODABLE);
+    let header = header(bytes.len() - HEADER_LEN, NAMED_ONCE);
+    bytes[..HEADER_LEN].copy_from_slice(&header);
+    bytes
 }
 
 /// A buffer that grows at its end.
@@ -295,7 +288,7 @@ mod tests {
 
     #[test]
     fn a_value_with_its_names_listed_once_is_read_from_a_file_but_not_from_a_peer() {
-        let bytes = Codec::Tagged.encode_to_store(&seat(100), []);
+        let bytes = encode_to_store(&seat(100), []);
         assert_eq!(from_bytes(&bytes), Ok(seat(100)));
         assert!(take_message::<New>(&bytes).is_err());
     }

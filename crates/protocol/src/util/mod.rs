@@ -13,5 +13,6 @@ pub(crate) mod settled;
 mod shapes;
 pub(crate) mod shareable;
 pub mod since_20;
+pub mod since_21;
 pub(crate) mod sorted_map;
 pub mod tables;

@@ -68,7 +68,7 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Settled<T> {
 fn what_is_stored_follows_each_change_and_an_earlier_clone_keeps_its_own() {
     type Both = (u8, Settled<Vec<u64>>, Settled<String>);
     let stored = |it: &Both| {
-        let bytes = Codec::Tagged.encode_to_store(it, [it.2.encoded(), it.1.encoded()]);
+        let bytes = super::codec::encode_to_store(it, [it.2.encoded(), it.1.encoded()]);
         let (_, list, text): (u8, Vec<u64>, String) = super::codec::from_bytes(&bytes).unwrap();
         assert!(bytes.len() < 1000, "the list is compressed");
         (list.len(), text)

@@ -30,7 +30,7 @@ where
 }
 
 /// A list of one item that does not say its length beforehand, which postcard refuses.
-struct Used<'a, T>(&'a T);
+pub(super) struct Used<'a, T>(pub(super) &'a T);
 
 impl<T: Serialize> Serialize for Used<'_, T> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -45,10 +45,18 @@ where
     T: Default + Deserialize<'de>,
     D: Deserializer<'de>,
 {
+    deserialize_as(NAME, from)
+}
+
+pub(super) fn deserialize_as<'de, T, D>(name: &'static str, from: D) -> Result<T, D::Error>
+where
+    T: Default + Deserialize<'de>,
+    D: Deserializer<'de>,
+{
     match from.is_human_readable() {
         true => T::deserialize(from),
         // Postcard reads nothing for this. The decoder of tagged values reads an option instead.
-        false => from.deserialize_unit_struct(NAME, Field(PhantomData)),
+        false => from.deserialize_unit_struct(name, Field(PhantomData)),
     }
 }
 
@@ -58,7 +66,7 @@ impl<'de, T: Default + Deserialize<'de>> Visitor<'de> for Field<T> {
     type Value = T;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a field of version 20")
+        f.write_str("a field that the compact encoding lacks")
     }
 
     fn visit_unit<E: Error>(self) -> Result<T, E> {

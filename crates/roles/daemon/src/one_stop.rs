@@ -1,4 +1,4 @@
-//! Holds back a process whose folder 0.4.0 has used, or an unfinalised 0.4.1.
+//! Holds back a process whose folder was last used at a version before this build's oldest.
 //!
 //! The folder does not show whether all processes have been stopped for the upgrade, or only this one.
 //! So it stays untouched until a manager has said which version is in force. If that is still the old

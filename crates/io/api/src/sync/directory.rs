@@ -10,7 +10,7 @@ use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::limit::VolumeLimits;
 use twinsite_protocol::types::scope::Pass;
 use twinsite_protocol::types::snapshot::SnapshotId;
-use twinsite_protocol::util::since_20;
+use twinsite_protocol::util::{since_20, since_21};
 
 use super::wire::GatewayOrder;
 use super::{Admission, Namespace, NvmeDirectory};
@@ -64,7 +64,7 @@ pub struct Listing {
     #[serde(default, with = "since_20")]
     pub admissions: BTreeMap<Name, Admission>,
     /// The last that this gateway has been given. It needs one that has ended, to say that its clients have left.
-    #[serde(default, with = "since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub pass: Option<Pass>,
 }
 

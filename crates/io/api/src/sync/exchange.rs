@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use twinsite_formats::{InForce, Outdated};
 use twinsite_identity::Credential;
 use twinsite_protocol::types::version::Version;
-use twinsite_protocol::util::codec::{self, Codec};
+use twinsite_protocol::util::codec;
 use ureq::http::StatusCode;
 
 use super::discovery::LeaderDiscovery;
@@ -149,7 +149,7 @@ impl<R: Role> Exchange<R> {
             if reported || greeting { began.elapsed() * IDLE_FACTOR } else { LONG_POLL_MAX };
 
         let (version, mut metrics) = (self.in_force.get(), self.metrics_cell.latest());
-        if let Some(metrics) = metrics.as_mut().filter(|_| version < Version::TAGGED) {
+        if let Some(metrics) = metrics.as_mut().filter(|_| version < Version::FACTS) {
             metrics.scraped_at = None;
         }
         let call = Call {
@@ -228,10 +228,6 @@ pub(super) fn post<Answer: DeserializeOwned>(
     }
     if let Some((introducer, _)) = introducer {
         introducer.is_returning.get_or_init(|| response.headers().contains_key(RETURNING_HEADER));
-    }
-    // A build that is held back refuses what an older build could not decode.
-    if Codec::of(&body) == Codec::Tagged && in_force.versions().newest < Version::TAGGED {
-        return Err(codec::Error::DeserializeBadEncoding.into());
     }
     Ok((codec::take(&body)?.0, response.headers().contains_key(LeaderState::READ_ONLY_HEADER)))
 }

@@ -11,7 +11,7 @@ use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::stages::WRITE_STAGES;
 use twinsite_protocol::types::status::PathTrouble;
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::util::since_20;
+use twinsite_protocol::util::{since_20, since_21};
 
 /// One sample of a process's metrics. Counts start when the process does, and those that do not
 /// apply to its role stay at zero.
@@ -47,7 +47,7 @@ pub struct ProcessMetrics {
     #[serde(default, with = "since_20")]
     pub troubled_paths: Vec<(Peer, PathTrouble)>,
     /// The `IP:PORT` at which it serves its metrics, if it does.
-    #[serde(default, with = "since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub scraped_at: Option<String>,
 }
 

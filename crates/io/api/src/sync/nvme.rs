@@ -10,7 +10,7 @@ use twinsite_protocol::types::fence::{AttachmentEpoch, NameHash};
 use twinsite_protocol::types::ids::{GroupId, ShardIndex, Site, VolumeId};
 use twinsite_protocol::types::position::Era;
 use twinsite_protocol::types::scope::Scope;
-use twinsite_protocol::util::since_20;
+use twinsite_protocol::util::since_21;
 
 use crate::Name;
 
@@ -56,7 +56,7 @@ pub struct Admission {
     pub serial: AttachmentEpoch,
     pub era: Era,
     /// The host's [limit](RegisteredHost::limit) then. Whoever has the name under another gets nothing by it.
-    #[serde(default, with = "since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub limit: Option<NameHash>,
 }
 
@@ -74,7 +74,7 @@ pub struct RegisteredHost {
     pub site: Site,
     pub proof: HostProof,
     /// Set if an operator has registered it: the patterns of that credential's groups. It is admitted to no other group.
-    #[serde(default, with = "since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub groups: Option<String>,
 }
 
@@ -111,7 +111,7 @@ pub struct Portal {
     pub site: Site,
     pub address: SocketAddr,
     /// Which hosts the gateway may serve, unless that is all.
-    #[serde(default, with = "twinsite_protocol::util::since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub scope: Option<Scope>,
 }
 

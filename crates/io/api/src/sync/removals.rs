@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use twinsite_identity::{Credential, Role};
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::scope::Scopes;
-use twinsite_protocol::util::{codec, since_20};
+use twinsite_protocol::util::{codec, since_20, since_21};
 
 /// The most names that can be revoked.
 pub const REVOKED_MAX: usize = 1 << 13;
@@ -68,7 +68,7 @@ pub struct SignedRemovals {
     /// The names whose certificates have been revoked.
     #[serde(default, with = "since_20")]
     pub revoked: BTreeSet<String>,
-    #[serde(default, with = "since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub scopes: Scopes,
 }
 
@@ -115,7 +115,7 @@ pub struct SavedRemovals {
     /// Every name that any of them has revoked.
     #[serde(default, with = "since_20")]
     pub revoked: BTreeSet<String>,
-    #[serde(default, with = "since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub scopes: Scopes,
 }
 

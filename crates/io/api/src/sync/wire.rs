@@ -18,6 +18,7 @@ pub use twinsite_protocol::types::status::Changes;
 use twinsite_protocol::types::status::{Arbitration, GroupStatus, ReplicaStatus};
 use twinsite_protocol::types::store::KeptId;
 use twinsite_protocol::types::traffic::TrafficSample;
+use twinsite_protocol::util::since_21;
 use twinsite_protocol::witness::{Promotion, PromotionRefused, Recollection};
 
 use super::{
@@ -173,7 +174,7 @@ pub struct GatewayStatus {
     #[serde(default, with = "twinsite_protocol::util::since_20")]
     pub nvme: Option<std::net::SocketAddr>,
     /// What the keeper of its machine's guests has last said.
-    #[serde(default, with = "twinsite_protocol::util::since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub guests: Vec<crate::TroubledGuest>,
 }
 

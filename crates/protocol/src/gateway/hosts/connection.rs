@@ -24,6 +24,7 @@ use crate::types::fence::{
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
+use crate::types::version::Version;
 
 /// A first write that takes longer to get its date may have waited for another connection's queue.
 const PROMPT_DATE: Duration = Duration::from_millis(300);
@@ -442,7 +443,10 @@ impl Connection {
                 token_of_fetch.expect("a registered host is asked for each payload");
             let marked =
                 if mutants::active(Mutant::MarkOnArrival) { host.marked(token) } else { marked };
-            token = host.begin_write(tag, &request, (marked, read));
+            token = match shared.in_force >= Version::FACTS {
+                true => host.begin_write(tag, &request, (marked, read)),
+                false => marked,
+            };
         }
         let command = match request {
             HostRequest::Read(extent) => Command::Read(extent, token),

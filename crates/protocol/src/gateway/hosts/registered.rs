@@ -17,6 +17,7 @@ use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
 use crate::types::validate::PART_MAX;
+use crate::types::version::Version;
 
 /// A write that has been held up is sent at once if its host has used the path within this time.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -156,6 +157,7 @@ impl HostPath {
         // What has landed of a trim makes its retry by another path late, whose other ranges would then do the same here.
         self.is_stale |= self.answers.end(tag, failure);
         let step = match failure {
+            _ if shared.in_force < Version::FACTS => None,
             None => self.answers.note_landed(now, self.heard),
             Some(Failure::Unsettled(asked)) => self.answers.note_unsettled(now, asked),
             Some(_) => None,

@@ -537,7 +537,7 @@ impl Source {
             protects: self.shard_bytes,
             room: room.max(unknown.saturating_mul(1 + u64::from(self.joiner_exports))),
             free,
-            staged: self.staged_bytes(cx),
+            staged: if cx.shared.in_force >= Version::FACTS { self.staged_bytes(cx) } else { 0 },
             write_rate: write_rate.min(Need::BYTES_MAX),
             is_comparing,
             is_idle: is_nearly_done || is_resting || self.joiner_is_held_out || self.is_stuck(cx),

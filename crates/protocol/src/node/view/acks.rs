@@ -69,7 +69,7 @@ impl OpenView {
     ) {
         let due = self.acks.due.take().unwrap_or(steady_until);
         let is_plain = || {
-            cx.shared.in_force >= Version::TAGGED
+            cx.shared.in_force >= Version::FACTS
                 && cx.durable.log.tail().entries.len() <= SHORT_TAIL
                 && !self.awaits_own_entry(cx)
         };
@@ -111,7 +111,7 @@ impl OpenView {
             && self.sequencer != cx.shared.id
             && cx.now >= self.acks.renew_at
             && self.established
-            && cx.shared.in_force >= Version::TAGGED
+            && cx.shared.in_force >= Version::FACTS
     }
 
     /// Whether a gateway or another member waits for something to commit here.

@@ -13,7 +13,7 @@ use crate::types::validate::{Validate, Validity, require};
 use crate::util::codec::Codec;
 
 /// Every variant that a version after the first has added, by the names that serde gives it and its
-/// enum. A new field is marked [`since_20`](crate::util::since_20) instead.
+/// enum. A new field is marked [`since_21`](crate::util::since_21) instead.
 pub const ADDITIONS: &[Addition] = &[
     (Version(18), "Entry", "Version"),
     (Version(18), "LogVersion", "Raised"),
@@ -57,12 +57,6 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "Fenced", "Reserved"),
     (Version::TAGGED, "FenceChange", "Connect"),
     (Version::TAGGED, "FenceChange", "Reserve"),
-    (Version::TAGGED, "FenceChange", "Answers"),
-    (Version::TAGGED, "Authority", "HostWrite"),
-    (Version::TAGGED, "Failure", "Unsettled"),
-    (Version::TAGGED, "GroupMessage", "Inquiry"),
-    (Version::TAGGED, "GroupMessage", "Pass"),
-    (Version::TAGGED, "Failure", "OutOfScope"),
     (Version::TAGGED, "Request", "Reservations"),
     (Version::TAGGED, "Outcome", "Reservations"),
     (Version::TAGGED, "Failure", "Late"),
@@ -70,7 +64,6 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "Failure", "SiteHeld"),
     (Version::TAGGED, "Failure", "BadReservation"),
     (Version::TAGGED, "ViewMessage", "Cut"),
-    (Version::TAGGED, "ViewMessage", "Await"),
     (Version::TAGGED, "Request", "DatedRead"),
     (Version::TAGGED, "GroupMessage", "RollCall"),
     (Version::TAGGED, "FenceChange", "Join"),
@@ -88,11 +81,20 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "GroupMessage", "Turn"),
     (Version::TAGGED, "GatewayOrder", "LimitWrites"),
     (Version::TAGGED, "ResyncMessage", "LacksRoom"),
-    (Version::TAGGED, "ResyncMessage", "GiveBack"),
+    (Version::FACTS, "FenceChange", "Answers"),
+    (Version::FACTS, "Authority", "HostWrite"),
+    (Version::FACTS, "Failure", "Unsettled"),
+    (Version::FACTS, "GroupMessage", "Inquiry"),
+    (Version::FACTS, "GroupMessage", "Pass"),
+    (Version::FACTS, "Failure", "OutOfScope"),
+    (Version::FACTS, "ViewMessage", "Await"),
+    (Version::FACTS, "ResyncMessage", "GiveBack"),
+    (Version::FACTS, "Turn", "GiveBack"),
+    (Version::FACTS, "ClaimKind", "Unattended"),
 ];
 
 /// What to tell an operator who tries to run this build beside one from before [`Version::OLDEST`].
-pub const ROUTE: &str = "a rolling upgrade from 0.4.0 goes through 0.4.1, which must be finalised; \
+pub const ROUTE: &str = "a rolling upgrade goes through the last release, which must be finalised; \
                          to upgrade directly, stop every process first";
 
 pub type Addition = (Version, &'static str, &'static str);
@@ -107,9 +109,10 @@ impl Version {
     pub const SNAPSHOTS: Version = Version(18);
     pub const SAFEGUARDS: Version = Version(19);
     pub const TAGGED: Version = Version(20);
+    pub const FACTS: Version = Version(21);
     /// No process runs at an earlier version. Those live on only as the rules of old logs.
-    pub const OLDEST: Version = Version::SAFEGUARDS;
-    pub const NEWEST: Version = Version(20);
+    pub const OLDEST: Version = Version::TAGGED;
+    pub const NEWEST: Version = Version(21);
 
     /// How whatever is off the path of I/O is encoded while this version is in force.
     pub fn codec(self) -> Codec {
@@ -180,7 +183,7 @@ impl Disagreement {
         both.sort_by_key(|(_, versions)| versions.newest);
         match both {
             [(older, Versions { newest, .. }), _] if newest < Version::OLDEST => {
-                format!("{older} runs twinsite 0.4.0 or earlier, and {ROUTE}")
+                format!("{older} runs twinsite 0.4.1 or earlier, and {ROUTE}")
             }
             [(older, Versions { newest, .. }), (newer, Versions { oldest, .. })] => format!(
                 "{older} knows no version after {newest}, and version {oldest} is in force at \
@@ -200,8 +203,8 @@ mod tests {
         assert_eq!(range(17, 19).agree(range(17, 18)), Ok(Version(18)));
         assert_eq!(range(17, 18).agree(range(18, 20)), Ok(Version(18)));
         let refusal = |ours: Versions, theirs| ours.agree(theirs).unwrap_err().to_string();
-        assert!(refusal(range(20, 20), range(17, 19)).ends_with("upgrade the peer"));
-        assert!(refusal(range(19, 19), range(20, 21)).ends_with("upgrade this process"));
-        assert!(refusal(Versions::ALL, range(18, 18)).contains("from 0.4.0 goes through 0.4.1"));
+        assert!(refusal(range(21, 21), range(17, 20)).ends_with("upgrade the peer"));
+        assert!(refusal(range(20, 20), range(21, 22)).ends_with("upgrade this process"));
+        assert!(refusal(Versions::ALL, range(18, 19)).contains(ROUTE));
     }
 }

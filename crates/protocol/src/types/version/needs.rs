@@ -5,7 +5,7 @@ use std::fmt::Error;
 use serde::{Serialize, Serializer, ser};
 
 use super::{Addition, Version};
-use crate::util::since_20;
+use crate::util::{since_20, since_21};
 
 type Name = &'static str;
 type Done = Result<(), Error>;
@@ -79,9 +79,11 @@ impl Serializer for &mut Search {
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Done {
         self.is_in_version = name == "Version";
-        if name == since_20::NAME {
-            self.found = self.found.max(Version::TAGGED);
-        }
+        self.found = self.found.max(match name {
+            since_20::NAME => Version::TAGGED,
+            since_21::NAME => Version::FACTS,
+            _ => Version::FIRST,
+        });
         value.serialize(self)
     }
 

@@ -90,7 +90,7 @@ impl Volumes {
             let latencies = reported.latencies().collect(std::time::Instant::now());
             let nvme = nvme.filter(|_| in_force.get() >= Version::TAGGED);
             let (heard, mut guests) = reported.guests.borrow().clone();
-            if heard.elapsed() > GUESTS_VALID_FOR || in_force.get() < Version::TAGGED {
+            if heard.elapsed() > GUESTS_VALID_FOR || in_force.get() < Version::FACTS {
                 guests.clear();
             }
             Some(GatewayStatus { open, latencies, has_socket, serves_unattached, nvme, guests })

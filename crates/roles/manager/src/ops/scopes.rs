@@ -34,7 +34,7 @@ pub(crate) async fn allow(
     name: Name,
     request: AllowGateway,
 ) -> Result<GatewayScope, Error> {
-    manager.state().versions.require(Version::TAGGED, "limiting what a gateway reaches")?;
+    manager.state().versions.require(Version::FACTS, "limiting what a gateway reaches")?;
     let scope = scope_of(request)?;
     let (reaches, gateway) = (scope.to_string(), name.clone());
     let plan = move |state: &State| {

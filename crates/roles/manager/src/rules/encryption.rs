@@ -1,6 +1,6 @@
 //! Which nodes encrypt, and what that means for the copies and backups of a group.
 //!
-//! No node encrypts before [`Version::TAGGED`] is in force. From then on the catalog has what each node last said.
+//! Once [`Version::FACTS`] is in force, the catalog has what each node last said.
 
 use twinsite_api::admin::AdminState;
 use twinsite_protocol::types::ids::{NodeId, Site};
@@ -12,8 +12,7 @@ use crate::state::State;
 /// `None` if nobody knows, as after the loss of the catalog.
 pub(crate) fn encrypts(state: &State, node: NodeId) -> Option<bool> {
     let reported = state.reports.disk(node.disk()).map(|disk| disk.master_key.is_some());
-    let is_too_early = state.versions.in_force.get() < Version::TAGGED;
-    reported.or_else(|| state.encrypts.get(&node.disk()).copied()).or(is_too_early.then_some(false))
+    reported.or_else(|| state.encrypts.get(&node.disk()).copied())
 }
 
 pub(crate) fn surely_encrypts(state: &State, node: NodeId) -> bool {
@@ -60,7 +59,7 @@ pub(crate) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = Str
 /// Saves what the nodes have said, if that is new.
 pub(crate) fn edit(state: &State) -> Option<Edit> {
     let is_new = |node: &Node| encrypts(state, node.id) != state.encrypts.get(&node.id).copied();
-    (state.versions.recorded >= Some(Version::TAGGED) && state.fleet.nodes().iter().any(is_new))
+    (state.versions.recorded >= Some(Version::FACTS) && state.fleet.nodes().iter().any(is_new))
         .then(|| Edit::Put(record(state)))
 }
 

@@ -27,7 +27,7 @@ const INHERITED_HOSTS_MAX: usize = 8;
 /// What the nodes are to enforce, once the gateways have their passes.
 fn wanted_enforcement(state: &State) -> Enforcement {
     match state.trusts_gateways {
-        _ if state.versions.in_force.known().is_some_and(|it| it < Version::TAGGED) => {
+        _ if state.versions.in_force.known().is_some_and(|it| it < Version::FACTS) => {
             Enforcement::Off
         }
         true if state.scopes.gateways.is_empty() => Enforcement::Off,
@@ -60,13 +60,13 @@ pub(super) fn to_save(state: &State) -> Scopes {
             || state.now >= resent.1 + PASSES_WAIT
     };
     let may_change = scopes.enforcement.1 != Enforcement::Off || have_passes();
-    if state.versions.recorded >= Some(Version::TAGGED) && !are_settled(state) && may_change {
+    if state.versions.recorded >= Some(Version::FACTS) && !are_settled(state) && may_change {
         scopes.enforcement = (revision_after(scopes.enforcement.0), wanted_enforcement(state));
     }
     scopes
 }
 
-/// What lets each gateway that is heard go on serving what it may serve under version 19.
+/// What lets each gateway that is heard go on serving what it may serve under version 20.
 pub(super) fn inherited(state: &State) -> Scopes {
     let known = gateways::sites(state);
     let attached =
@@ -138,7 +138,7 @@ impl<'a> Bearer<'a> {
             follows: revoked.last_detachment(NameHash::of(name.as_str())),
         };
         let warrants = Vec::from_iter(hosts.iter().filter(|it| self.stands_for(it.0)).map(warrant));
-        let is_due = !warrants.is_empty() && self.state.versions.in_force.get() >= Version::TAGGED;
+        let is_due = !warrants.is_empty() && self.state.versions.in_force.get() >= Version::FACTS;
         let key = is_due.then(|| self.state.wanted.get(address.group)).flatten()?.key;
         Some(Pass::new(key, self.id, (address.shard, address.volume), warrants))
     }
@@ -174,7 +174,7 @@ mod tests {
     /// The gateway `hv` may serve the hosts `db-*`.
     fn state() -> State {
         let mut state =
-            State::new(Vec::new(), vec![crate::catalog::Record::Version(Version::TAGGED)]);
+            State::new(Vec::new(), vec![crate::catalog::Record::Version(Version::FACTS)]);
         let holder = Identity::new("hv", Role::Gateway(Site::A, ID)).unwrap();
         let certificate =
             Certificate { holder, expires: std::time::UNIX_EPOCH, shown_at: state.now };

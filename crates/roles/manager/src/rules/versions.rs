@@ -168,12 +168,11 @@ pub(crate) fn finalize(
     let mut roster = roster(state);
     roster.witnesses.retain(|_, name| !without.contains(name));
     roster.managers.retain(|name| !without.contains(name));
-    if state.versions.recorded < Some(Version::TAGGED) && newest >= Version::TAGGED {
+    if state.versions.recorded < Some(Version::FACTS) && newest >= Version::FACTS {
         roster.scopes.merge(&scopes::inherited(state));
     }
     let mut records = vec![Record::Version(newest), Record::Roster(roster)];
-    // It is known now that the nodes which stay down do not encrypt.
-    records.extend((newest >= Version::TAGGED).then(|| encryption::record(state)));
+    records.extend((newest >= Version::FACTS).then(|| encryption::record(state)));
     Ok((records.into_iter().map(Edit::Put).collect(), Some(newest)))
 }
 

@@ -12,6 +12,7 @@ use crate::log::fence::Fences;
 use crate::types::ids::VolumeId;
 use crate::types::position::Index;
 use crate::types::validate::{VOLUMES_MAX, Validate, Validity, at_most, in_range};
+use crate::util::since_21;
 
 /// What turns that which the joiner has of one volume into that which the source has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ struct ResendsEdit {
     dropped: Option<Index>,
     sole_write: Option<SoleWrite>,
     /// The paths of registered hosts that differ.
-    #[serde(default, with = "crate::util::since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     hosts: Vec<(Index, Option<PathParts>)>,
 }
 

@@ -38,6 +38,7 @@ use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, in_range};
 use crate::types::version::Version;
+use crate::util::since_21;
 
 /// How many grants are listed.
 const WRITERS_MAX: usize = 4096;
@@ -115,7 +116,7 @@ pub(super) struct Resends {
     dropped: Option<Index>,
     sole_write: Option<SoleWrite>,
     /// Of registered hosts, `writers` has only outlines.
-    #[serde(default, with = "crate::util::since_20")]
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     hosts: HostWrites,
     /// It follows from `writers`, and is made when it is first needed.
     #[serde(skip)]

@@ -97,7 +97,7 @@ impl Reception {
     async fn may_resume(&self, name: &str, caller: Caller<'_>) -> Result<Verdict, Refusal> {
         let (guest, process) = self.running_guest(name)?;
         // A log of version 19 does not say in a trial whether its volume is shared.
-        if self.in_force.get() < Version::TAGGED {
+        if self.in_force.get() < Version::FACTS {
             return Ok(Some(Obstacle { trouble: GuestTrouble::Failing, volume: None }));
         }
         let need = |record: ProcessRecord| match record.profile.is_reader {
@@ -157,7 +157,7 @@ impl Reception {
         };
         match need {
             Need::Nothing => Ok(()),
-            Need::Free(_) if self.in_force.get() < Version::TAGGED => Ok(()),
+            Need::Free(_) if self.in_force.get() < Version::FACTS => Ok(()),
             Need::Held(process, ProcessRecord { grant, .. }) => {
                 let seat = self.seat_for(&(process, name.to_string()), name);
                 // A grant that has no seat cannot be shown.
