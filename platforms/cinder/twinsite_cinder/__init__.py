@@ -1,1 +1,0 @@
-"""An OpenStack Cinder driver for twinsite."""
