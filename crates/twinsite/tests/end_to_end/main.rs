@@ -37,7 +37,6 @@ mod overload;
 mod pacemaker;
 mod placement;
 mod promotion;
-mod proxmox;
 mod repeats;
 mod restores;
 mod resync;
