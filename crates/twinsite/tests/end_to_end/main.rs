@@ -34,7 +34,6 @@ mod openapi;
 mod operators;
 mod origins;
 mod overload;
-mod pacemaker;
 mod placement;
 mod promotion;
 mod repeats;
