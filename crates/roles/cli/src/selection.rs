@@ -57,12 +57,6 @@ fn parse(text: &str) -> anyhow::Result<Selector> {
 }
 
 impl Selection {
-    /// For a command that changes nothing.
-    pub(crate) fn of(words: &[String]) -> anyhow::Result<Selection> {
-        let selectors = words.iter().map(|it| parse(it)).collect::<Result<_, _>>()?;
-        Ok(Selection { selectors, all: false, dry_run: false })
-    }
-
     /// The name, if the command is to act on just that one.
     pub(crate) fn only(&self) -> Option<&Name> {
         match &self.selectors[..] {

@@ -27,10 +27,6 @@ pub(crate) enum Error {
     )]
     UnheardHost(Name),
     #[error(
-        "no gateway or host is called {0}, and no volume of these groups has had that name attached"
-    )]
-    NothingToFence(Name),
-    #[error(
         "no gateway is called {host}; did you mean {gateway}? If the name is right, add --unheard"
     )]
     MisspeltHost { host: Name, gateway: String },

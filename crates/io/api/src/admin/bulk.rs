@@ -54,20 +54,3 @@ pub struct Serving {
     pub name: Name,
     pub serving_sites: Vec<Site>,
 }
-
-/// Shuts a host out of every volume of some groups, or lets it into them all.
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
-pub struct FenceHost {
-    /// The name of a gateway, of a registered host, or in a client's certificate.
-    pub host: Name,
-    /// Only counts the volumes.
-    #[serde(default)]
-    pub dry_run: bool,
-}
-
-/// The result of a [`FenceHost`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct FencedVolumes {
-    /// How many were not as the request wants them already.
-    pub volumes: u64,
-}

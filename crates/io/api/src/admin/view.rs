@@ -263,9 +263,6 @@ pub struct GroupView {
     /// The nodes with a copy of which nobody knows whether they encrypt, as after the loss of the catalog.
     #[serde(default)]
     pub encryption_unknown_at: Vec<String>,
-    /// The hosts that are fenced. They get none of its new volumes, and nothing through a set of hosts.
-    #[serde(default)]
-    pub fenced_hosts: Vec<Name>,
     #[serde(default)]
     pub labels: super::Labels,
     #[serde(flatten)]

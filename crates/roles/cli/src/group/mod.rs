@@ -1,12 +1,10 @@
 //! `twinsite group`.
 
 mod diverged;
-mod fence;
 mod options;
 mod promote;
 mod promote_many;
 mod rollback;
-mod served;
 mod show;
 mod switchover;
 mod verify;
@@ -106,17 +104,6 @@ enum Command {
         #[command(flatten)]
         confirmation: Confirmation,
     },
-    /// Shut one host out of every volume of some groups. It returns once no write of that host can land.
-    Fence {
-        #[command(flatten)]
-        args: fence::Args,
-        #[command(flatten)]
-        confirmation: Confirmation,
-    },
-    /// Attach every volume of some groups to one host. The clients that it had before a fence stay fenced.
-    Unfence(fence::Args),
-    /// Say whether some groups are served on this machine, or only at the other site.
-    Served(served::Args),
     /// Delete a group that has no volumes, or of which no node holds any data.
     Delete {
         name: Name,
@@ -192,9 +179,6 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
         Command::Detach { attachment, confirmation } => {
             attachment.end(client, confirmation, format)
         }
-        Command::Fence { args, confirmation } => args.fence(client, confirmation, format),
-        Command::Unfence(args) => args.unfence(client, format),
-        Command::Served(args) => args.run(client, format),
         Command::Diverged(args) => diverged::run(client, args, format),
         Command::Delete { name, confirmation } => delete(client, &name, confirmation, format),
         Command::Switchover { selection, site } => {

@@ -51,8 +51,6 @@ fn describe(Report { group, advice, events }: &Report, status: &Status) -> Strin
     text_block.field("witness", [witness.to_owned()]);
     text_block
         .field("volumes", [format!("{}, of {}", group.volumes, size::show(group.size_bytes))]);
-    let fenced = group.fenced_hosts.iter();
-    text_block.field("fenced", fenced.map(|host| format!("{host}, until `group unfence`")));
     let limit = Some(crate::limit::show(group.limit)).filter(|it| !it.is_empty());
     text_block.field("limit", limit.map(|it| format!("{it} at each gateway")));
     text_block.field("scrub", [scrub(group)]);

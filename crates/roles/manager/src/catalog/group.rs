@@ -111,10 +111,6 @@ pub(crate) struct Group {
     /// The highest id of a namespace that any of its volumes has had.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub last_namespace: u32,
-    /// The hosts that `group fence` has shut out, until `group unfence`. No set of hosts passes them a
-    /// volume of this group, and a volume that the group gets starts out detached from them.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub fenced_hosts: BTreeSet<Name>,
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     pub labels: Labels,
 }
@@ -258,7 +254,6 @@ impl Group {
             snapshots: Vec::new(),
             recovered_at: None,
             last_namespace: 0,
-            fenced_hosts: BTreeSet::new(),
             labels: Labels::new(),
             priority: 0,
             reads: Reads::Checked,

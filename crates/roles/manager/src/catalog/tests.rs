@@ -465,7 +465,7 @@ fn the_format_is_pinned() {
         "volumes": [], "deleted_volumes": [[5, "v"]], "given_up": [6], "ignored": [7],
         "acknowledged": [8, 9], "verify": 10, "priority": -1, "resync_paused": true,
         "scrub_period_seconds": 600, "prefer_auto": true, "last_namespace": 11,
-        "fenced_hosts": ["h"], "labels": {"owner": "fares"},
+        "labels": {"owner": "fares"},
     }});
     let tombstone = json!({"tombstone": {"id": 1, "id_high": 2, "placements": copies, "deleted_volumes": [[5, "v"]]}});
     for record in [group, tombstone] {

@@ -87,8 +87,6 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/losses" losses (Look, Sifted): "What a promotion would give up, for each group that does not serve",
         post_with "/bulk/promote" promote_groups (Administer, Cluster): "Promote many groups, and leave alone those that serve",
         post_with "/bulk/resume" resume_groups (Operate, Groups): "Let a held site's hosts back into many groups",
-        post_with "/bulk/fence" fence_host (Operate, Groups): "Shut a host out of every volume of some groups",
-        post_with "/bulk/unfence" unfence_host (Operate, Groups): "Attach every volume of some groups to a host",
         post_with "/bulk/switchover" switch_over (Operate, Groups): "Make a site the preferred one of many groups, if they are in sync",
         post_with "/bulk/set-groups" set_groups (Operate, Groups): "Change many groups",
         post_with "/bulk/set-volumes" set_volumes (Operate, Volumes): "Change who may write many volumes",
@@ -425,17 +423,6 @@ async fn promote_groups(Acting(manager): Acting, body: Body<Bulk<Promote>>) -> A
 
 async fn resume_groups(Acting(manager): Acting, body: Body<Bulk<ResumeSite>>) -> Answer<Outcomes> {
     run_detached(bulk::resume(manager, body?.0)).await
-}
-
-async fn fence_host(Acting(manager): Acting, body: Body<Bulk<FenceHost>>) -> Answer<FencedVolumes> {
-    run_detached(crate::ops::fencing::fence(manager, body?.0)).await
-}
-
-async fn unfence_host(
-    Acting(manager): Acting,
-    body: Body<Bulk<FenceHost>>,
-) -> Answer<FencedVolumes> {
-    run_detached(crate::ops::fencing::unfence(manager, body?.0)).await
 }
 
 async fn set_groups(Acting(manager): Acting, body: Body<Bulk<SetGroup>>) -> Answer<Outcomes> {

@@ -401,13 +401,6 @@ fn plan(
                         add_names_of(state, &mut group, &saved);
                         group.volumes.extend(volumes);
                         group.last_namespace = group.last_namespace.max(saved.last_namespace);
-                        // A host that has a volume has been let back in since the backup.
-                        let is_out = |host: &&_| {
-                            !current.volumes.iter().any(|it| it.hosts.contains_key(*host))
-                        };
-                        group
-                            .fenced_hosts
-                            .extend(saved.fenced_hosts.iter().filter(is_out).cloned());
                         edits.extend((group != *current).then(|| group.into()));
                     }
                     None if state.wanted.find(&saved.name).is_some() => {

@@ -95,7 +95,7 @@ pub(crate) async fn undelete(
                 other => other,
             })?;
             names::require_unused(state, [&planned].into_iter())?;
-            Inheritance::of(state).pass_to(group, volume);
+            Inheritance::of(state).pass_to(group.id, volume);
             volume.rename(planned.clone(), state.versions.in_force.get());
             Ok(())
         })

@@ -90,10 +90,8 @@ fn plan(state: &State, name: &Name, change: &HostSetChange) -> Result<(Vec<Edit>
                 for host in &named.hosts {
                     let is_attached = volume.hosts.contains_key(host);
                     if attaches(change) {
-                        if !group.fenced_hosts.contains(host) {
-                            attachments::attach(state, volume, host);
-                            effect.counts.made += u64::from(!is_attached);
-                        }
+                        attachments::attach(state, volume, host);
+                        effect.counts.made += u64::from(!is_attached);
                     } else if before.covers(group.id)
                         && before.hosts.contains(host)
                         && !given.contains(host)

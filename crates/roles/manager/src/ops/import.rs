@@ -99,7 +99,7 @@ fn plan(state: &State, rows: &[ImportRow]) -> Result<(Vec<Edit>, Vec<GroupId>), 
         };
         let added = revised.add_volume(row.volume.clone(), next_shard(revised), row.size_bytes);
         added.set_access(row.access, state.promotions(group.id));
-        inheritance.pass_to(group, added);
+        inheritance.pass_to(group.id, added);
     }
     Ok(groups.into_iter().map(|(id, group)| (Edit::from(group), id)).unzip())
 }

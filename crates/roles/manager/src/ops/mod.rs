@@ -8,7 +8,6 @@ pub(crate) mod credentials;
 pub(crate) mod dates;
 pub(crate) mod deletion;
 pub(crate) mod diverged;
-pub(crate) mod fencing;
 pub(crate) mod group_creation;
 pub(crate) mod groups;
 mod growth;

@@ -254,7 +254,7 @@ pub(crate) async fn clone(
         added.origin = Some(Origin { volume: volume.spec.id, snapshot: mark });
         added.earlier_origins = earlier_origins;
         added.set_access(access.unwrap_or(Access::Auto), state.promotions(group.id));
-        Inheritance::of(state).pass_to(group, added);
+        Inheritance::of(state).pass_to(group.id, added);
         let made = Made::Clone { volume: added.spec.id, of: volume.spec.id };
         next.restores.add(mark, made, [volume.spec.shard].into(), config.era);
         Ok(next)

@@ -20,12 +20,12 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
     let plan = move |state: &State| {
         check_new(state, &volume, size_bytes)?;
         names::require_unused(state, [&volume].into_iter())?;
-        let group = state.wanted.founded_group(&owner)?;
-        let mut next = revisions::next(state, group)?;
-        let added = next.add_volume(volume.clone(), next_shard(&next), size_bytes);
-        added.set_access(access, state.promotions(group.id));
-        Inheritance::of(state).pass_to(group, added);
-        Ok(next)
+        let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
+        let id = group.id;
+        let added = group.add_volume(volume.clone(), next_shard(&group), size_bytes);
+        added.set_access(access, state.promotions(id));
+        Inheritance::of(state).pass_to(id, added);
+        Ok(group)
     };
     check_new(&manager.state(), &name, size_bytes)?;
     await_unused(&manager, &name, &group, None).await?;

@@ -29,20 +29,6 @@ pub(crate) fn detach(
     was_attached
 }
 
-/// Detaches `host` even if it is not attached, since a gateway may serve a volume that was never attached
-/// to it. Returns false if it was out already.
-pub(crate) fn fence(
-    state: &State,
-    gateways: &HashMap<String, Site>,
-    volume: &mut Volume,
-    host: &Name,
-) -> bool {
-    if !volume.was_ever_detached_from(host) {
-        attach(state, volume, host);
-    }
-    detach(state, gateways, volume, host)
-}
-
 /// A gateway dates an attachment by the host's last detachment, and the log refuses a date that it
 /// lacks. So a detachment that only a gateway remembers is sent to the log, and the next follows it.
 fn follow_gateways(state: &State, volume: &mut Volume, host: &Name) {
@@ -116,31 +102,22 @@ pub(crate) fn current(state: &State, set: &HostSet) -> HostSet {
     current
 }
 
-/// The sets and the groups' fences, as new volumes inherit them.
-pub(crate) struct Inheritance<'a> {
-    state: &'a State,
-    sets: Vec<HostSet>,
-    gateways: HashMap<String, Site>,
-}
+/// The sets as new volumes inherit them.
+pub(crate) struct Inheritance(Vec<HostSet>);
 
-impl Inheritance<'_> {
-    pub(crate) fn of(state: &State) -> Inheritance<'_> {
-        let sets = state.host_sets.values().map(|set| current(state, set)).collect();
-        Inheritance { state, sets, gateways: super::gateways::sites(state) }
+impl Inheritance {
+    pub(crate) fn of(state: &State) -> Inheritance {
+        Inheritance(state.host_sets.values().map(|set| current(state, set)).collect())
     }
 
     /// A deleted volume does not return to a host that was detached from it.
-    pub(crate) fn pass_to(&self, group: &Group, volume: &mut Volume) {
-        for host in hosts_of_sets(&self.sets, group.id) {
+    pub(crate) fn pass_to(&self, group: GroupId, volume: &mut Volume) {
+        for host in hosts_of_sets(&self.0, group) {
             let was_attached =
                 volume.deleted.as_ref().is_none_or(|it| it.reattached.contains(host));
-            let may_return = was_attached || !volume.was_ever_detached_from(host);
-            if may_return && !group.fenced_hosts.contains(host) {
+            if was_attached || !volume.was_ever_detached_from(host) {
                 volume.attach(host.clone());
             }
-        }
-        for host in &group.fenced_hosts {
-            fence(self.state, &self.gateways, volume, host);
         }
     }
 }

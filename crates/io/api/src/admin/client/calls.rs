@@ -162,14 +162,6 @@ impl Client {
         self.post("bulk/resume", request, None)
     }
 
-    pub fn fence(&self, request: &Bulk<FenceHost>) -> Result<FencedVolumes, Error> {
-        self.post("bulk/fence", request, None)
-    }
-
-    pub fn unfence(&self, request: &Bulk<FenceHost>) -> Result<FencedVolumes, Error> {
-        self.post("bulk/unfence", request, None)
-    }
-
     pub fn set_groups(&self, request: &Bulk<SetGroup>) -> Result<Outcomes, Error> {
         self.post("bulk/set-groups", request, None)
     }

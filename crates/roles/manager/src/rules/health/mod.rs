@@ -226,7 +226,6 @@ impl<'a> GroupHealth<'a> {
             written_elsewhere: false,
             encrypted: false,
             encryption_unknown_at: Vec::new(),
-            fenced_hosts: group.fenced_hosts.iter().cloned().collect(),
             labels: group.labels.clone(),
             options: GroupOptions {
                 shards: bundles.among_first(group.options.shards),
