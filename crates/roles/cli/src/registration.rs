@@ -100,7 +100,7 @@ fn quoted(text: &str) -> String {
 }
 
 pub(crate) fn list(hosts: &[HostView]) -> String {
-    let rows = hosts.iter().map(|HostView { name, nqn, site, from, .. }| {
+    let rows = hosts.iter().map(|HostView { name, nqn, site, from }| {
         let from = Vec::from_iter(from.iter().map(IpAddr::to_string)).join(", ");
         let proof = if from.is_empty() { "its secret".to_owned() } else { from };
         [name.to_string(), site.to_string(), proof, nqn.clone()]

@@ -53,13 +53,6 @@ pub(crate) enum Error {
     AdminRequired,
     #[error("this credential is limited to the groups {0}, and the request reaches beyond them")]
     BeyondReach(String),
-    #[error("host {0} was not registered by a credential with the same groups as this one")]
-    ForeignHost(Name),
-    #[error(
-        "host {host} was registered by a credential that is limited to the groups {groups}, and may \
-         use no other; register it again under another name"
-    )]
-    HostBeyondReach { host: Name, groups: String },
     #[error("a group or a volume has at most {LABELS_MAX} labels")]
     TooManyLabels,
     #[error("the API has no such path; `/v1/openapi.json` lists those that it has")]

@@ -15,23 +15,6 @@ pub struct Capacity {
     pub groups: Vec<GroupSpace>,
 }
 
-impl Capacity {
-    pub fn room(&self) -> Room {
-        let fuller = self.sites.iter().map(|it| it.space).min_by_key(|it| it.free_bytes);
-        let space = fuller.unwrap_or_default();
-        Room { usable_bytes: space.usable_bytes(), free_bytes: space.free_bytes }
-    }
-}
-
-/// The space of the site that has less free. Each site holds all data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct Room {
-    /// The most data that its disks could hold.
-    pub usable_bytes: u64,
-    /// What may still be written, with one copy in each site.
-    pub free_bytes: u64,
-}
-
 /// The sums over a site's nodes. Nodes that share a file system each count all of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SiteSpace {

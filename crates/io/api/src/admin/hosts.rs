@@ -30,9 +30,6 @@ pub struct HostView {
     pub site: Site,
     /// The addresses by which it is known. If there are none, it must prove its secret.
     pub from: Vec<IpAddr>,
-    /// If an operator has registered it, the patterns of the only groups that it may use.
-    #[serde(default)]
-    pub groups: Option<String>,
 }
 
 /// What a registered host needs in order to connect.

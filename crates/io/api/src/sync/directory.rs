@@ -202,7 +202,7 @@ impl Directory {
                             let ordered =
                                 listing.admissions.entry(host.clone()).or_insert(*admission);
                             if ordered.serial <= admission.serial {
-                                *ordered = Admission { limit: ordered.limit, ..*admission };
+                                *ordered = *admission;
                             }
                         }
                         listing.admissions.retain(|host, _| listing.hosts.contains_key(host));

@@ -55,9 +55,6 @@ pub struct Admission {
     /// A later one has a greater.
     pub serial: AttachmentEpoch,
     pub era: Era,
-    /// The host's [limit](RegisteredHost::limit) then. Whoever has the name under another gets nothing by it.
-    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
-    pub limit: Option<NameHash>,
 }
 
 /// The latest word on a host's name. Of two, that with the higher revision holds.
@@ -73,16 +70,6 @@ pub struct RegisteredHost {
     pub nqn: String,
     pub site: Site,
     pub proof: HostProof,
-    /// Set if an operator has registered it: the patterns of that credential's groups. It is admitted to no other group.
-    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
-    pub groups: Option<String>,
-}
-
-impl RegisteredHost {
-    /// It stands for its `groups`.
-    pub fn limit(&self) -> Option<NameHash> {
-        self.groups.as_deref().map(NameHash::of)
-    }
 }
 
 /// How a caller shows that it is the host which it names.

@@ -98,11 +98,10 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/host-sets/{set}" change_host_set (Operate, HostSet): "Change a set's hosts, or the groups that are attached to it",
         delete_with "/host-sets/{set}" delete_host_set (Operate, Cluster): "Delete a set that has no hosts or no groups",
         get_with "/hosts" list_hosts (Look, NoGroup): "List the hosts that are registered for NVMe/TCP",
-        post_with "/hosts/{host}" register_host (Operate, OwnHost): "Register a host for NVMe/TCP, or change its registration",
-        delete_with "/hosts/{host}" unregister_host (Operate, OwnHost): "Forget a registered host that has no volumes",
+        post_with "/hosts/{host}" register_host (Administer, Cluster): "Register a host for NVMe/TCP, or change its registration",
+        delete_with "/hosts/{host}" unregister_host (Administer, Cluster): "Forget a registered host that has no volumes",
         get_with "/hosts/{host}/access" host_access (Export, Cluster): "A registered host's secret, and the gateways that it is to use",
         get_with "/capacity" capacity (Look, Cluster): "The space of each site, node and group",
-        get_with "/room" room (Look, NoGroup): "How much the fuller site can hold, and how much of that is free",
         get_with "/nodes" list_nodes (Look, Cluster): "List the nodes",
         post_with "/nodes" add_node (Administer, Cluster): "Let a new node take copies",
         delete_with "/nodes/{node}" remove_node (Administer, Cluster): "Remove a node that is empty or lost, and refuse its credential",
@@ -465,15 +464,14 @@ async fn list_hosts(State(manager): State<Manager>) -> Json<Vec<HostView>> {
 
 async fn register_host(
     Acting(manager): Acting,
-    by: Operator,
     name: NamePath,
     body: Body<RegisterHost>,
 ) -> Answer<HostAccess> {
-    run_detached(registrations::register(manager, by, name?.0, body?.0)).await
+    run_detached(registrations::register(manager, name?.0, body?.0)).await
 }
 
-async fn unregister_host(Acting(manager): Acting, by: Operator, name: NamePath) -> Answer<()> {
-    run_detached(registrations::unregister(manager, by, name?.0)).await
+async fn unregister_host(Acting(manager): Acting, name: NamePath) -> Answer<()> {
+    run_detached(registrations::unregister(manager, name?.0)).await
 }
 
 async fn host_access(State(manager): State<Manager>, name: NamePath) -> Answer<HostAccess> {
@@ -482,10 +480,6 @@ async fn host_access(State(manager): State<Manager>, name: NamePath) -> Answer<H
 
 async fn capacity(State(manager): State<Manager>) -> Json<Capacity> {
     Json(crate::rules::capacity::of(&manager.state()))
-}
-
-async fn room(State(manager): State<Manager>) -> Json<Room> {
-    Json(crate::rules::capacity::of(&manager.state()).room())
 }
 
 async fn list_nodes(State(manager): State<Manager>) -> Json<Nodes> {

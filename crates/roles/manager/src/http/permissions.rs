@@ -70,8 +70,6 @@ pub(super) enum Reach {
     Rows,
     /// The groups that the body attaches to a set of hosts, or detaches from it.
     HostSet,
-    /// Its handler lets an operator change only the hosts that were registered with its own groups.
-    OwnHost,
 }
 
 impl Right {
@@ -167,7 +165,7 @@ impl Permission {
         let all = |value: &Value| Vec::<Name>::deserialize(value).ok();
         match self.reach {
             Reach::Cluster => None,
-            Reach::NoGroup | Reach::Sifted | Reach::Path | Reach::OwnHost => Some(Vec::new()),
+            Reach::NoGroup | Reach::Sifted | Reach::Path => Some(Vec::new()),
             Reach::BodyGroup => Some(vec![one(&body["group"])?]),
             Reach::NewGroup => Some(vec![one(&body["name"])?]),
             Reach::Groups => all(&body["names"]),

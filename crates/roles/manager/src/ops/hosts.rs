@@ -35,11 +35,6 @@ pub(crate) async fn attach(
     }
     let event = format!("volume {name} attached to {host}");
     let attach = move |state: &State, volume: &mut Volume| {
-        let group = &state.wanted.volume(&volume.name)?.0.name;
-        let foreign = nvme::host(state, &host).filter(|it| !nvme::may_use(it, group));
-        if let Some(groups) = foreign.and_then(|it| it.groups.clone()) {
-            return Err(Error::HostBeyondReach { host: host.clone(), groups });
-        }
         attachments::attach(state, volume, &host);
         Ok(())
     };

@@ -3,14 +3,12 @@
 use twinsite_api::Name;
 use twinsite_api::admin::{HostAccess, HostView, RegisterHost};
 use twinsite_api::sync::{HostProof, RegisteredHost, Registration, portals_for};
-use twinsite_identity::Role;
 use twinsite_nvme::Nqn;
 use twinsite_nvme::auth::Secret;
 use twinsite_protocol::types::version::Version;
 
 use super::record;
 use super::volumes::await_gateways;
-use crate::caller::Operator;
 use crate::catalog::{Edit, Group, Record};
 use crate::clock;
 use crate::error::Error;
@@ -27,9 +25,9 @@ pub(crate) fn list(state: &State) -> Vec<HostView> {
     all.filter_map(|(name, it)| Some(view(name, it.host.as_ref()?))).collect()
 }
 
-fn view(name: &Name, RegisteredHost { nqn, site, proof, groups }: &RegisteredHost) -> HostView {
+fn view(name: &Name, RegisteredHost { nqn, site, proof }: &RegisteredHost) -> HostView {
     let from = if let HostProof::Addresses(it) = proof { it.clone() } else { Vec::new() };
-    HostView { name: name.clone(), nqn: nqn.clone(), site: *site, from, groups: groups.clone() }
+    HostView { name: name.clone(), nqn: nqn.clone(), site: *site, from }
 }
 
 pub(crate) fn access(state: &State, name: &Name) -> Result<HostAccess, Error> {
@@ -40,7 +38,7 @@ pub(crate) fn access(state: &State, name: &Name) -> Result<HostAccess, Error> {
     Ok(HostAccess { host: view(name, host), secret, portals })
 }
 
-pub(super) fn check(RegisteredHost { nqn, proof, .. }: &RegisteredHost) -> Result<(), String> {
+pub(super) fn check(RegisteredHost { nqn, site: _, proof }: &RegisteredHost) -> Result<(), String> {
     if nqn.parse::<Nqn>().map_err(|why| why.to_string())?.is_discovery() {
         return Err(
             "that NQN is the discovery subsystem's; see /etc/nvme/hostnqn on the host".into()
@@ -60,28 +58,9 @@ pub(super) fn check(RegisteredHost { nqn, proof, .. }: &RegisteredHost) -> Resul
     }
 }
 
-/// The groups to which a host is limited if `by` registers it.
-fn groups_of(by: &Operator) -> Option<String> {
-    let patterns = by.groups.as_ref().map_or("*".to_owned(), ToString::to_string);
-    (by.role != Role::Admin).then_some(patterns)
-}
-
-/// A credential is replaced under a new name, so a host belongs to whoever has the same groups.
-fn require_own(by: &Operator, name: &Name, host: &RegisteredHost) -> Result<(), Error> {
-    let is_own = by.role == Role::Admin || host.groups == groups_of(by);
-    is_own.then_some(()).ok_or_else(|| Error::ForeignHost(name.clone()))
-}
-
-/// Deleted volumes count too, since they can return with their admissions.
-fn is_expected_elsewhere(state: &State, by: &Operator, name: &Name) -> bool {
-    let others = state.wanted.groups().filter(|it| !by.reaches(&it.name));
-    others.flat_map(|it| &it.volumes).any(|it| it.hosts.contains_key(name))
-}
-
 /// A repeat changes nothing, and returns the same secret.
 pub(crate) async fn register(
     manager: Manager,
-    by: Operator,
     name: Name,
     RegisterHost { nqn, site, from, new_secret }: RegisterHost,
 ) -> Result<HostAccess, Error> {
@@ -90,11 +69,8 @@ pub(crate) async fn register(
         return Err(Error::Malformed("a host that is known by its addresses has no secret".into()));
     }
     let (planned, event) = (name.clone(), format!("host {name} registered at site {site}"));
-    let caller = by.clone();
     let plan = move |state: &State| {
         let (name, known) = (&planned, nvme::host(state, &planned));
-        known.map_or(Ok(()), |it| require_own(&by, name, it))?;
-        let groups = known.map_or_else(|| groups_of(&by), |it| it.groups.clone());
         let proof = match known.map(|it| &it.proof) {
             _ if !from.is_empty() => {
                 HostProof::Addresses(from.iter().map(|it| it.to_canonical()).collect())
@@ -102,7 +78,7 @@ pub(crate) async fn register(
             Some(secret @ HostProof::Secret(_)) if !new_secret => secret.clone(),
             _ => HostProof::Secret(Secret::new(rand::random()).reveal()),
         };
-        let host = RegisteredHost { nqn, site, proof, groups };
+        let host = RegisteredHost { nqn, site, proof };
         check(&host).map_err(Error::Malformed)?;
         let refusal = |why| Err(Error::CannotRegister { host: name.clone(), why });
         let others = Vec::from_iter(list(state).into_iter().filter(|it| it.name != *name));
@@ -110,8 +86,6 @@ pub(crate) async fn register(
             return refusal(format!("host {} has that NQN", other.name));
         } else if gateways::sites(state).contains_key(name.as_str()) {
             return refusal("a gateway has that name, and its attachments are not a host's".into());
-        } else if known.is_none() && is_expected_elsewhere(state, &by, name) {
-            return refusal("volumes of other groups are attached to that name".into());
         } else if state.revoked.contains(name.as_str()) {
             return refusal("that name has been revoked".into());
         } else if others.len() >= HOSTS_MAX {
@@ -137,22 +111,16 @@ pub(crate) async fn register(
         ))
     };
     commit(&manager, complete).await?;
-    let state = manager.state();
-    // Another may have registered that name meanwhile.
-    nvme::host(&state, &name).map_or(Ok(()), |it| require_own(&caller, &name, it))?;
-    access(&state, &name)
+    access(&manager.state(), &name)
 }
 
 /// A gateway that is out of reach would go on admitting the host. So it must have been detached, which
 /// the logs enforce.
-pub(crate) async fn unregister(manager: Manager, by: Operator, name: Name) -> Result<(), Error> {
+pub(crate) async fn unregister(manager: Manager, name: Name) -> Result<(), Error> {
     let event = format!("host {name} unregistered");
     let plan = move |state: &State| {
-        let host = nvme::host(state, &name).ok_or_else(|| Error::NoSuchHost(name.clone()))?;
-        require_own(&by, &name, host)?;
-        // No other group has admitted it.
-        let groups = state.wanted.groups().filter(|it| nvme::may_use(host, &it.name));
-        let mut volumes = groups.flat_map(Group::live_volumes);
+        nvme::host(state, &name).ok_or_else(|| Error::NoSuchHost(name.clone()))?;
+        let mut volumes = state.wanted.groups().flat_map(Group::live_volumes);
         if let Some(set) = state.host_sets.values().find(|it| it.admitted().any(|it| *it == name)) {
             let how = format!("is in a set; run `twinsite hosts remove {} {name}`", set.name);
             return Err(Error::HostInUse { host: name, how });

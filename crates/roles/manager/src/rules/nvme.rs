@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use twinsite_api::Name;
 use twinsite_api::sync::{Admission, Portal, Portals, RegisteredHost};
-use twinsite_identity::GroupPatterns;
 use twinsite_protocol::types::fence::AttachmentEpoch;
 use twinsite_protocol::types::ids::{GroupId, Peer};
 use twinsite_protocol::types::position::Era;
@@ -17,12 +16,6 @@ use crate::state::State;
 
 pub(crate) fn host<'a>(state: &'a State, name: &Name) -> Option<&'a RegisteredHost> {
     state.registrations.get(name)?.host.as_ref()
-}
-
-/// Whoever registers a host can act as it, so it reaches no further than they do.
-pub(crate) fn may_use(host: &RegisteredHost, group: &Name) -> bool {
-    let matches = |patterns: GroupPatterns| patterns.matches(group.as_str());
-    host.groups.as_ref().is_none_or(|it| it.parse().is_ok_and(matches))
 }
 
 /// Completes every group that is about to be saved, whatever has given it new volumes or hosts.
@@ -38,12 +31,7 @@ pub(crate) fn complete_groups(state: &State, edits: &mut [Edit]) {
 /// Returns the group with the ids and the admissions that it lacks, if there are any.
 pub(crate) fn completed(state: &State, group: &Group) -> Option<Group> {
     let lacks_any = |it: &Volume| {
-        let is_stale = |(name, it): (_, &Admission)| {
-            host(state, name).is_some_and(|host| host.limit() != it.limit)
-        };
-        unadmitted(state, &group.name, it).next().is_some()
-            || it.admissions.iter().any(is_stale)
-            || it.namespace.is_none() && may_number(state)
+        unadmitted(state, it).next().is_some() || it.namespace.is_none() && may_number(state)
     };
     let mut next = group.volumes.iter().any(lacks_any).then(|| group.clone())?;
     complete(state, &mut next, may_number(state));
@@ -56,44 +44,36 @@ fn complete(state: &State, group: &mut Group, may_number: bool) {
     }
     let era = era_of(state, group.id);
     for volume in &mut group.volumes {
-        volume.admissions.retain(|name, _| {
-            volume.hosts.contains_key(name)
-                && host(state, name).is_none_or(|it| may_use(it, &group.name))
-        });
-        let new = unadmitted(state, &group.name, volume)
-            .map(|(host, &serial)| (host.clone(), Admission { serial, era, limit: None }));
+        volume.admissions.retain(|host, _| volume.hosts.contains_key(host));
+        let new = unadmitted(state, volume)
+            .map(|(host, &serial)| (host.clone(), Admission { serial, era }));
         volume.admissions.extend(Vec::from_iter(new));
-        for (name, admission) in &mut volume.admissions {
-            admission.limit = host(state, name).map_or(admission.limit, RegisteredHost::limit);
-        }
     }
 }
 
 /// A host would see half of a draft, and keep it open, so that it could never get its name.
-fn is_for(state: &State, group: &Name, volume: &Volume, name: &Name) -> bool {
-    host(state, name).is_some_and(|it| may_use(it, group)) && !volume.name.is_draft()
+fn is_for(state: &State, volume: &Volume, name: &Name) -> bool {
+    host(state, name).is_some() && !volume.name.is_draft()
 }
 
 fn unadmitted<'a>(
     state: &State,
-    group: &Name,
     volume: &'a Volume,
 ) -> impl Iterator<Item = (&'a Name, &'a AttachmentEpoch)> {
-    volume.hosts.iter().filter(|(name, _)| {
-        is_for(state, group, volume, name) && !volume.admissions.contains_key(*name)
-    })
+    volume
+        .hosts
+        .iter()
+        .filter(|(name, _)| is_for(state, volume, name) && !volume.admissions.contains_key(*name))
 }
 
 /// To attach a registered host again lets it write again after its grant has ended.
 pub(super) fn readmit(state: &State, volume: &mut Volume, name: &Name) {
     if let Ok((group, _)) = state.wanted.volume(&volume.name)
-        && is_for(state, &group.name, volume, name)
+        && is_for(state, volume, name)
     {
         let next = volume.admissions.get(name).map_or(0, |it| it.serial.0.saturating_add(1));
         let serial = volume.next_epoch().max(AttachmentEpoch(next));
-        let (era, limit) =
-            (era_of(state, group.id), host(state, name).and_then(RegisteredHost::limit));
-        volume.admissions.insert(name.clone(), Admission { serial, era, limit });
+        volume.admissions.insert(name.clone(), Admission { serial, era: era_of(state, group.id) });
     }
 }
 

@@ -213,8 +213,8 @@ mod tests {
 
     #[test]
     fn a_gateway_gets_the_secrets_of_its_own_hosts_only() {
-        let (proof, groups) = (HostProof::Secret("secret".into()), Default::default());
-        let host = Some(RegisteredHost { nqn: String::new(), site: Site::A, proof, groups });
+        let proof = HostProof::Secret("secret".into());
+        let host = Some(RegisteredHost { nqn: String::new(), site: Site::A, proof });
         let is_told = |name: &str| {
             let order = GatewayOrder::Host(
                 name.parse().unwrap(),

@@ -129,37 +129,6 @@ fn labels_outlast_a_rename_and_choose_what_is_listed_in_pages() {
 }
 
 #[test]
-fn an_operator_registers_hosts_only_for_its_own_groups() {
-    let (lab, driver) = deployment();
-    let (admin, rival) = (Raw::new(&lab, "admin"), Raw::new(&lab, "operator/g"));
-    let host = |name: &str| json!({"nqn": format!("nqn.2027-01.test:{name}"), "site": "a"});
-    admin.succeeds("POST /v1/hosts/admins", &host("admins"));
-    admin.succeeds("POST /v1/volumes/v/hosts/awaited?unheard=true", NONE);
-    let secret = driver.succeeds("POST /v1/hosts/own", &host("own"))["secret"].clone();
-    assert_eq!(driver.succeeds("POST /v1/hosts/own", &host("own"))["secret"], secret);
-
-    for (caller, name) in
-        [(&driver, "admins"), (&rival, "own"), (&Raw::new(&lab, "operator"), "admins")]
-    {
-        assert_code(caller, &format!("POST /v1/hosts/{name}"), &host(name), 403, "forbidden");
-        assert_code(caller, &format!("DELETE /v1/hosts/{name}"), NONE, 403, "forbidden");
-    }
-    assert_code(&driver, "GET /v1/hosts/admins/access", NONE, 403, "forbidden");
-    assert_code(&driver, "POST /v1/hosts/awaited", &host("awaited"), 409, "conflict");
-    assert_code(&admin, "POST /v1/volumes/v/hosts/own", NONE, 409, "conflict");
-
-    // A set attaches its hosts to whatever it covers, and the limit holds there too.
-    driver.succeeds("POST /v1/volumes", &volume("w", "own-1", MIB));
-    admin.succeeds(
-        "POST /v1/host-sets/set",
-        &json!({"change": {"add": {"hosts": ["own"], "unheard": true}}}),
-    );
-    admin.succeeds("POST /v1/host-sets/set", &json!({"change": {"attach": {"groups": null}}}));
-    let backup = admin.succeeds("GET /v1/catalog", NONE).to_string();
-    assert_eq!(backup.matches(r#""admissions":{"own""#).count(), 1, "{backup}");
-}
-
-#[test]
 fn a_group_can_go_with_its_last_volume() {
     let (lab, driver) = deployment();
     driver.succeeds("POST /v1/groups", &json!({"name": "own-2", "delete_when_empty": true}));

@@ -124,31 +124,3 @@ fn a_host_that_gets_every_new_volume_gets_a_copy_once_that_is_whole() {
         assert_eq!((path.read(), path.write(2)), (1, Status::SUCCESS), "{volume}");
     }
 }
-
-#[test]
-fn an_operator_gets_no_volumes_with_the_name_of_a_host_that_the_catalog_has_lost() {
-    let lab = Lab::up("--catalog embedded");
-    lab.add_volume("v", "g", "a", "1MiB");
-    let (host, (subsystem, _)) = (register(&lab, "db", "a", ""), namespace(&lab, "v"));
-    attach(&lab, "v", "db");
-    assert_eq!(Path::open(&lab, "a", &host, "v").write(1), Status::SUCCESS);
-    lab.admin("credential issue ann --role operator --groups own-* --out ann.pem").succeeds();
-    lab.admin("catalog backup old").succeeds();
-    for verb in ["kill", "wipe", "start"] {
-        lab.control(&format!("{verb} manager-0")).succeeds();
-    }
-    eventually("the manager answers", || {
-        lab.admin("hosts list").output().unwrap().status.success()
-    });
-
-    let hers = register(&lab, "db", "a", "--credential ann.pem");
-    let is_refused = |site| {
-        status(Session::admin(dial(&lab, site), &hers, &subsystem)) == Status::CONNECT_INVALID_HOST
-    };
-    // A gateway that has yet to hear of her host still wants the former secret.
-    let knows_her = |site| Session::admin(dial(&lab, site), &host, &subsystem).is_err();
-    eventually("the gateways have her host", || knows_her("a") && knows_her("b"));
-    assert!(is_refused("a") && is_refused("b"));
-    lab.admin("catalog restore old").succeeds();
-    assert!(is_refused("a") && is_refused("b"));
-}

@@ -51,8 +51,6 @@ impl Exposure {
             let (Some(namespace), address) = (listing.namespace, listing.address) else { continue };
             for (name, admission) in &listing.admissions {
                 let host = directory.nvme.hosts.get(name).and_then(|it| it.host.as_ref());
-                // A catalog that has forgotten a host may have given its name to an operator since.
-                let host = host.filter(|it| it.limit() == admission.limit);
                 let Some((host, &epoch)) = host.zip(listing.hosts.get(name)) else { continue };
                 let heard = listing.revoked.last_detachment(NameHash::of(name.as_str()));
                 let entitlement = Entitlement {
