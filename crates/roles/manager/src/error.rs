@@ -9,7 +9,6 @@ use twinsite_protocol::witness::PromotionRefused;
 use crate::catalog::CatalogError;
 use crate::ops::host_sets::HOSTS_MAX;
 use crate::ops::resync::CAP_MIN;
-use crate::rules::lineage::DEPTH_MAX;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Error {
@@ -478,11 +477,8 @@ pub(crate) enum Error {
     VolumeGivenUp(Name),
     #[error("volume {volume} is newer than snapshot {snapshot}, which does not have it")]
     NotInSnapshot { volume: Name, snapshot: Name },
-    #[error(
-        "volume {0} ends a chain of {DEPTH_MAX} clones, and a longer one would make reads slow; `twinsite volume copy` \
-         makes a volume that begins a new chain"
-    )]
-    ChainTooDeep(Name),
+    #[error("clones depend on snapshot {snapshot} of group {group}: {clones}; delete those first")]
+    SnapshotHasClones { group: Name, snapshot: Name, clones: String },
     #[error("a rollback of group {0} has yet to end; see `twinsite status`, and try again")]
     RollbackUnderWay(Name),
     #[error(

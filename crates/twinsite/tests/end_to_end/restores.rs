@@ -165,6 +165,7 @@ fn a_clone_shares_its_blocks_holds_its_snapshot_and_outlives_its_volume() {
     lab.run("qemu-img", &format!("compare {} {}", lab.uri("a", "c1"), lab.uri("b", "v@golden")))
         .succeeds();
     for (command, words) in [
+        ("snapshot delete golden --group g", "clones depend on snapshot golden"),
         ("volume clone v new", "as VOLUME@SNAPSHOT"),
         ("volume clone v@other new", "has no snapshot other"),
         ("volume clone c0@golden new", "newer than snapshot golden"),
@@ -188,50 +189,4 @@ fn a_clone_shares_its_blocks_holds_its_snapshot_and_outlives_its_volume() {
         lab.expect_contents(site, "c0", &own);
         lab.expect_contents(site, "c3", &golden);
     }
-}
-
-#[test]
-fn a_deleted_snapshot_is_hidden_and_its_data_goes_with_its_last_clone() {
-    let lab = Lab::with_volume("16MiB");
-    // Such a snapshot is not kept on a disk that is nearly full, as the machine's own may be.
-    for node in ["a-node-0", "b-node-0"] {
-        lab.control(&format!("disk-fault {node} small")).succeeds();
-    }
-    eventually("the disks are known", || {
-        let sites = &lab.report("capacity")["sites"];
-        [0, 1].iter().all(|site| sites[site]["capacity_bytes"] == 256 * MIB)
-    });
-    let golden = rewrite(&lab, &vec![0; 16 << 20], 1, 0, 16 * MIB);
-    take(&lab, "golden");
-    for name in ["c0", "c1", "c2"] {
-        lab.admin(&format!("volume clone v@golden {name}")).succeeds();
-    }
-    let later = rewrite(&lab, &golden, 2, 0, 16 * MIB);
-    lab.admin("snapshot delete golden --group g").succeeds();
-    assert_eq!(lab.report("snapshot list")["snapshots"], json!([]));
-    lab.admin("volume clone v@golden new").fails_saying("has no snapshot golden");
-    for site in SITES {
-        assert!(lab.try_connect(site, "v@golden").is_err());
-    }
-
-    // A new copy shares the clones' blocks as the old one does.
-    for verb in ["kill", "wipe", "start"] {
-        lab.control(&format!("{verb} b-node-0")).succeeds();
-    }
-    lab.wait_in_sync();
-    let stores = |what, bytes: u64| {
-        for node in ["a-node-0", "b-node-0"] {
-            let is_right = || (bytes..bytes + 8 * MIB).contains(&lab.stored_bytes(node));
-            eventually(&format!("{what} at {node}"), is_right);
-        }
-    };
-    stores("the clones' blocks are stored once", 32 * MIB);
-    take(&lab, "golden");
-    lab.expect_contents("b", "v@golden", &later);
-    for name in ["c0", "c1", "c2"] {
-        lab.expect_contents("b", name, &golden);
-        lab.admin(&format!("volume delete {name} --force --purge")).succeeds();
-    }
-    stores("the deleted snapshot's data has gone", 16 * MIB);
-    lab.expect_contents("a", "v", &later);
 }

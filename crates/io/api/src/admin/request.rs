@@ -73,9 +73,6 @@ pub struct GroupOptions {
     pub shards: u16,
     pub when_stale: WhenStale,
     pub resume: ResumeMode,
-    /// Delete the group once it has had volumes, and the last has been purged.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub delete_when_empty: bool,
 }
 
 impl Default for GroupOptions {
@@ -98,10 +95,6 @@ impl Default for GroupOptions {
             // after each split. Turn it on if guests are restarted at the survivor while the old
             // ones may still run. See `journal/holds-and-handovers.md`.
             resume: ResumeMode::Auto,
-            // It spares a driver, which may not purge, from coming back after a day to delete the
-            // group. It is off because the group's settings go with it. Turn it on for groups that
-            // a program makes. See `journal/an-api-for-drivers.md`.
-            delete_when_empty: false,
         }
     }
 }

@@ -69,7 +69,7 @@ pub struct SnapshotView {
     /// Set if it keeps what a rollback replaced: the snapshot to which that returned.
     #[serde(default)]
     pub before_rollback_to: Option<Name>,
-    /// The volumes that share its blocks. If it is deleted, its data goes with the last of them.
+    /// The volumes that depend on it, so that it cannot be deleted.
     #[serde(default)]
     pub clones: Vec<Name>,
 }

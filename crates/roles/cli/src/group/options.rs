@@ -65,6 +65,6 @@ impl From<Options> for GroupOptions {
             ResumeOption::Auto => ResumeMode::Auto,
             ResumeOption::Manual => ResumeMode::Manual,
         };
-        GroupOptions { copies_per_site, shards, when_stale, resume, ..GroupOptions::default() }
+        GroupOptions { copies_per_site, shards, when_stale, resume }
     }
 }

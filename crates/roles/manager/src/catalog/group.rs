@@ -130,9 +130,6 @@ pub(crate) struct Volume {
     pub spec: VolumeSpec,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,
-    /// Those of the volume that it was cloned from. See [`crate::rules::lineage`].
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub earlier_origins: Vec<Origin>,
     /// The size in bytes that the shard is known to have committed.
     /// `None` until the volume's creation is committed.
     pub committed: Option<u64>,
@@ -439,7 +436,6 @@ impl Volume {
             name,
             name_is_given_up: false,
             origin: None,
-            earlier_origins: Vec::new(),
             spec,
             committed: None,
             created_in: 0,

@@ -90,12 +90,7 @@ impl Group {
 
     /// The deleted snapshots that no copy is told to erase yet.
     pub(crate) fn deferred_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
-        self.snapshots.iter().filter(|it| self.defers(it))
-    }
-
-    pub(crate) fn defers(&self, snapshot: &Snapshot) -> bool {
-        snapshot.is_deleted()
-            && (snapshot.kept_for_clones.is_some() || self.restores.defer_deletion(snapshot.order))
+        self.snapshots.iter().filter(|it| it.is_deleted() && self.restores.defer_deletion(it.order))
     }
 
     /// A gateway that has missed their deletion would otherwise serve them, even under a reused name.
@@ -106,7 +101,6 @@ impl Group {
         {
             orders.withheld.insert(mark.id);
         }
-        orders.withheld.extend(self.deferred_snapshots().filter_map(|it| it.kept_for_clones));
         orders
     }
 
@@ -129,7 +123,6 @@ impl Group {
         let snapshot = &mut self.snapshots[at];
         if has_snapshot {
             (snapshot.phase, snapshot.schedule) = (Phase::Taken(id), None);
-            snapshot.kept_for_clones = None;
             if is_reused {
                 snapshot.name =
                     format!("found-{:016x}", order.0).parse().expect("the name is valid");
@@ -142,18 +135,16 @@ impl Group {
     /// What a clone was made from, unless that has gone.
     pub(crate) fn origin_of(&self, clone: &Volume) -> Option<(&Volume, &Snapshot)> {
         let origin = clone.origin?;
-        self.volume_of(origin)
-            .zip(self.kept_snapshots().find(|it| it.order == origin.snapshot.order))
-    }
-
-    fn volume_of(&self, origin: Origin) -> Option<&Volume> {
-        self.volumes.iter().find(|it| it.spec.id == origin.volume && !it.is_purge_deferred)
+        let volume =
+            self.volumes.iter().find(|it| it.spec.id == origin.volume && !it.is_purge_deferred);
+        volume.zip(self.kept_snapshots().find(|it| it.order == origin.snapshot.order))
     }
 
     pub(crate) fn clones_of(&self, order: SnapshotOrder) -> impl Iterator<Item = &Volume> {
         self.live_volumes().filter(move |it| {
-            let shares = |it: Origin| it.snapshot.order == order && self.volume_of(it).is_some();
-            it.origin.is_some_and(shares) && !it.is_being_deleted()
+            it.origin.is_some_and(|origin| origin.snapshot.order == order)
+                && !it.is_being_deleted()
+                && self.origin_of(it).is_some()
         })
     }
 }

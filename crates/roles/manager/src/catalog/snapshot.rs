@@ -62,9 +62,6 @@ pub(crate) struct Snapshot {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub turn: Option<Turn>,
     pub phase: Phase,
-    /// Set while it is deleted, and stays on the disks so that its clones go on sharing their blocks.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub kept_for_clones: Option<SnapshotId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +100,6 @@ impl Snapshot {
             schedule: None,
             turn: None,
             phase: Phase::Ordered,
-            kept_for_clones: None,
         }
     }
 
@@ -160,21 +156,10 @@ impl Group {
 
     /// The revision must have been raised.
     pub(crate) fn delete_snapshot(&mut self, order: SnapshotOrder) {
-        let has_clones = self.clones_of(order).next().is_some();
         for snapshot in self.snapshots.iter_mut().filter(|it| it.order == order) {
-            let id = snapshot.mark().map(|it| it.id).or(snapshot.kept_for_clones);
-            snapshot.kept_for_clones = id.filter(|_| has_clones && !snapshot.is_given_up);
             snapshot.phase = Phase::DeletedIn(self.revision);
         }
         self.restores.forget(|it| it.is_undone && it.is_rollback_with(order));
-    }
-
-    /// Stops keeping a deleted snapshot for its clones. The revision must have been raised.
-    pub(crate) fn erase_without_clones(&mut self, order: SnapshotOrder) {
-        let is_meant = |it: &&mut Snapshot| it.order == order && it.kept_for_clones.is_some();
-        for snapshot in self.snapshots.iter_mut().filter(is_meant) {
-            (snapshot.kept_for_clones, snapshot.phase) = (None, Phase::DeletedIn(self.revision));
-        }
     }
 
     /// For a record that is out of date. Its snapshots may have been deleted since, and its schedules
@@ -187,7 +172,7 @@ impl Group {
     }
 
     pub(crate) fn snapshot_orders(&self) -> SnapshotOrders {
-        let erased = self.snapshots.iter().filter(|it| it.is_deleted() && !self.defers(it));
+        let deleted = self.snapshots.iter().filter(|it| it.is_deleted()).map(|it| it.order);
         let is_withdrawn =
             self.rollback_under_way().is_some_and(|it| it.withdrawn_in.is_some() || !it.is_awaited);
         let clones = self.volumes.iter().filter_map(|it| Some((it.spec.id, it.origin?.image())));
@@ -197,7 +182,7 @@ impl Group {
             clones: clones.collect(),
             pause: self.pause,
             take: self.ordered_snapshot().map(|it| it.order).filter(|_| !is_withdrawn),
-            deleted: erased.map(|it| it.order).collect(),
+            deleted: deleted.filter(|it| !self.restores.defer_deletion(*it)).collect(),
             locks: taken.filter_map(|it| Some((it.order, it.locked_until?))).collect(),
             scope: self.ordered_snapshot().and_then(Snapshot::scope).map(Box::new),
             schedules: Some(self.schedules.keys().map(|it| NameHash::of(it.as_str())).collect()),

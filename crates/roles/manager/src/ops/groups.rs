@@ -1,7 +1,7 @@
 //! Creates and deletes groups.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{CreateGroup, GroupState, GroupView};
+use twinsite_api::admin::{CreateGroup, GroupView};
 use twinsite_protocol::types::ids::VolumeId;
 
 use super::group_creation::{self, NewGroup};
@@ -9,7 +9,7 @@ use super::{await_service, deletion, inspect, record};
 use crate::catalog::{Disregard, Edit, Group, Record};
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::health::{self, GroupHealth};
+use crate::rules::health::GroupHealth;
 use crate::rules::placement::shape::VolumeTotals;
 use crate::rules::{erasure, revisions, unlisted};
 use crate::state::{REPORT_TTL, State};
@@ -57,39 +57,24 @@ pub(crate) async fn delete(manager: Manager, name: Name) -> Result<(), Error> {
     };
     deletion::purge_all(&manager, &name, has_only_deleted_volumes).await?;
     let planned = name.clone();
-    let plan = move |state: &State| Ok((vec![tombstone(state, planned)?], ()));
+    let plan = move |state: &State| {
+        let group = revisions::current(state, state.wanted.founded_group(&planned)?)?;
+        require_no_live_volume(state, &group)?;
+        let health = GroupHealth::of(state, &group);
+        if !health.serves() {
+            return Err(Error::Unavailable { group: planned, reason: health.reason() });
+        }
+        let mut tombstone = group.tombstone();
+        let planted = group.ignored.iter().filter(|id| belongs_elsewhere(state, &group, **id));
+        tombstone.deleted_volumes.extend(planted.map(|id| (*id, unlisted::volume_name(*id))));
+        if state.reports.has_live_volume(group.id, &tombstone.volume_ids()) {
+            return Err(Error::UnlistedVolumes(planned));
+        }
+        Ok((vec![tombstone.into()], ()))
+    };
     manager.edit(plan).await?;
     record(&manager, Some(&name), "deleted".to_owned());
     Ok(())
-}
-
-fn tombstone(state: &State, name: Name) -> Result<Edit, Error> {
-    let group = revisions::current(state, state.wanted.founded_group(&name)?)?;
-    require_no_live_volume(state, &group)?;
-    let health = GroupHealth::of(state, &group);
-    if !health.serves() {
-        return Err(Error::Unavailable { group: name, reason: health.reason() });
-    }
-    let mut tombstone = group.tombstone();
-    let planted = group.ignored.iter().filter(|id| belongs_elsewhere(state, &group, **id));
-    tombstone.deleted_volumes.extend(planted.map(|id| (*id, unlisted::volume_name(*id))));
-    if state.reports.has_live_volume(group.id, &tombstone.volume_ids()) {
-        return Err(Error::UnlistedVolumes(name));
-    }
-    Ok(tombstone.into())
-}
-
-/// The deletion of a group that was to go with its last volume, if that has gone and nothing else is left.
-pub(super) fn deletion_if_due(state: &State, group: &Group) -> Option<Edit> {
-    let has_nothing_left = || {
-        let view = health::view(state, group);
-        view.state == GroupState::InSync && view.diverged_bytes == 0 && view.warnings.is_empty()
-    };
-    let is_due = group.options.delete_when_empty
-        && group.volumes.is_empty()
-        && !group.deleted_volumes.is_empty()
-        && has_nothing_left();
-    is_due.then(|| tombstone(state, group.name.clone()).ok())?
 }
 
 /// Whether hosts know the volume as another group's, so that what `group` holds under its id was

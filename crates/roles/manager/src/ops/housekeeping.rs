@@ -17,7 +17,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::places::Taker;
 use crate::rules::room::{self, Needed, Rounds};
-use crate::rules::{deleted, erasure, lineage, revisions, schedules};
+use crate::rules::{deleted, erasure, revisions, schedules};
 use crate::state::State;
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -85,27 +85,17 @@ fn plan(state: &State) -> (Vec<Edit>, Done) {
     let mut groups = Vec::from_iter(state.wanted.groups().map(|group| (turn(group), group)));
     groups.sort_by_key(|(turn, _)| *turn);
     for (turn, known) in groups {
-        if let Some(deletion) = super::groups::deletion_if_due(state, known) {
-            let event = "deleted with its last volume".to_owned();
-            done.events.push((EventKind::Administration, known.name.clone(), event));
-            edits.push(deletion);
-            continue;
-        }
         let has_turn =
             turns_left > 0 && (turn.is_some() || !schedules::surplus(state, known).is_empty());
-        let released = lineage::released(state, known);
         if !has_turn
-            && released.is_empty()
             && !needed.snapshots.contains_key(&known.id)
             && deleted::due(state, known, &needed).is_empty()
         {
             continue;
         }
         let Ok(mut group) = revisions::next_for_erasing(state, known) else { continue };
-        released.iter().for_each(|order| group.erase_without_clones(*order));
-        let has_erased = !released.is_empty()
-            | done.purge(state, &mut group, &needed)
-            | done.give_way(state, &mut group, &needed);
+        let has_erased =
+            done.purge(state, &mut group, &needed) | done.give_way(state, &mut group, &needed);
         let has_acted = has_turn && follow_schedules(state, &mut group);
         turns_left -= usize::from(has_acted);
         edits.extend((has_erased || has_acted).then(|| group.into()));

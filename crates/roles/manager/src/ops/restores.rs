@@ -18,7 +18,7 @@ use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
 use crate::rules::places::Taker;
-use crate::rules::{lineage, names, restores, revisions, snapshots};
+use crate::rules::{names, restores, revisions, snapshots};
 use crate::state::State;
 
 /// How long the shards have to say what became of a rollback that has been withdrawn.
@@ -216,7 +216,6 @@ pub(crate) async fn erase_snapshot(manager: Manager, group: Name, name: Name) ->
             ))
         })?;
         next.restores.forget(|it| it.from.order == order);
-        next.erase_without_clones(order);
         Ok((vec![next.into()], ()))
     };
     manager.edit(plan).await?;
@@ -244,15 +243,12 @@ pub(crate) async fn clone(
         } else if volume.unconfirmed {
             return Err(Error::MembersUnheard(group.name.clone()));
         }
-        let earlier_origins =
-            lineage::inherited(group, volume).ok_or_else(|| Error::ChainTooDeep(of.clone()))?;
         names::require_unused(state, [&planned].into_iter())?;
         let mut next = revisions::next(state, group)?;
         let config =
             state.config(group.id).ok_or_else(|| Error::MembersUnheard(group.name.clone()))?;
         let added = next.add_volume(planned.clone(), volume.spec.shard, SECTOR);
         added.origin = Some(Origin { volume: volume.spec.id, snapshot: mark });
-        added.earlier_origins = earlier_origins;
         added.set_access(access.unwrap_or(Access::Auto), state.promotions(group.id));
         Inheritance::of(state).pass_to(group.id, added);
         let made = Made::Clone { volume: added.spec.id, of: volume.spec.id };

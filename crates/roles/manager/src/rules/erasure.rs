@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
@@ -18,7 +19,6 @@ use crate::state::State;
 pub(crate) fn may_delete_unasked(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
     snapshot.mark().is_some()
         && !group.restores.need_snapshot(snapshot.order)
-        && group.clones_of(snapshot.order).next().is_none()
         && require_deletable(state, group, snapshot).is_ok()
 }
 
@@ -37,8 +37,12 @@ pub(crate) fn require_deletable(
 ) -> Result<(), Error> {
     require_unlocked(state, group, [snapshot])?;
     let rollback = group.rollback_under_way().map(|it| &it.order);
+    let clones = Vec::from_iter(group.clones_of(snapshot.order).map(|it| it.name.as_str()));
     if rollback.is_some_and(|it| [it.keeps, it.to.order].contains(&snapshot.order)) {
         Err(Error::RollbackUnderWay(group.name.clone()))
+    } else if !clones.is_empty() {
+        let (group, snapshot) = (group.name.clone(), snapshot.name.clone());
+        Err(Error::SnapshotHasClones { group, snapshot, clones: some_of(clones) })
     } else {
         Ok(())
     }

@@ -14,7 +14,6 @@ pub(crate) mod filling;
 pub(crate) mod gateways;
 pub(crate) mod guests;
 pub(crate) mod health;
-pub(crate) mod lineage;
 pub(crate) mod maintenance;
 pub(crate) mod names;
 pub(crate) mod nvme;

@@ -189,8 +189,7 @@ fn undone_rollback(group: &Group, restore: &Restore) -> Option<String> {
 }
 
 fn deferrals(group: &Group) -> impl Iterator<Item = String> {
-    let waiting = group.deferred_snapshots().filter(|it| it.kept_for_clones.is_none());
-    let snapshots = waiting.map(|it| it.name.as_str());
+    let snapshots = group.deferred_snapshots().map(|it| it.name.as_str());
     let volumes = group.kept_volumes().filter(|(it, _)| it.is_purge_deferred);
     let volumes = volumes.map(|(_, it)| it.former_name.as_str());
     let both = [("snapshot", "delete", some_of(snapshots)), ("volume", "purge", some_of(volumes))];

@@ -191,7 +191,6 @@ pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
             }
             // The shards refuse a deletion that was ordered in ignorance of the lock, or in spite of it.
             (snapshot.locked_until, snapshot.phase) = (Some(until), Phase::Taken(mark.id));
-            snapshot.kept_for_clones = None;
             snapshot.lock_ends = snapshot.lock_ends.max(Some(group.count_at(until)));
         }
     }
@@ -286,7 +285,7 @@ fn found_name(mark: SnapshotMark) -> Name {
 pub(crate) fn is_served(state: &State, group: &Group, snapshot: &Snapshot) -> bool {
     let withholds = |layout| {
         matches!(snapshot.phase, Phase::DeletedIn(revision) if layout >= revision)
-            && group.defers(snapshot)
+            && group.restores.defer_deletion(snapshot.order)
     };
     state.reports.copies(group).filter(|copy| copy.is_fresh(state.now)).any(|copy| {
         copy.status.state == ReplicaState::Serving

@@ -127,20 +127,3 @@ fn labels_outlast_a_rename_and_choose_what_is_listed_in_pages() {
     assert_eq!(list("groups?after=own-1"), ["own-1-b"]);
     assert_code(&driver, "GET /v1/volumes?after=a/b/c", NONE, 400, "invalid");
 }
-
-#[test]
-fn a_group_can_go_with_its_last_volume() {
-    let (lab, driver) = deployment();
-    driver.succeeds("POST /v1/groups", &json!({"name": "own-2", "delete_when_empty": true}));
-    for (name, group) in [("w", "own-1"), ("x", "own-2"), ("y", "own-2")] {
-        driver.succeeds("POST /v1/volumes", &volume(name, group, MIB));
-        driver.succeeds(&format!("DELETE /v1/volumes/{name}"), NONE);
-    }
-    let admin = Raw::new(&lab, "admin");
-    for name in ["w", "x"] {
-        admin.succeeds(&format!("DELETE /v1/deleted-volumes/{name}"), NONE);
-    }
-    driver.succeeds("POST /v1/deleted-volumes/y/undelete", &json!({}));
-    admin.succeeds("DELETE /v1/volumes/y?purge=true", NONE);
-    eventually(vec!["own-1".to_owned()], || names(driver.succeeds("GET /v1/groups", NONE)));
-}
