@@ -16,7 +16,6 @@ mod group;
 mod guests;
 mod hosts;
 mod import;
-mod labels;
 mod limit;
 mod load_balancing;
 mod maintenance;

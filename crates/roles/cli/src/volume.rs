@@ -18,7 +18,7 @@ use crate::confirm::Confirmation;
 use crate::output::{Format, count, some_of, table};
 use crate::progress::{self, BAR};
 use crate::selection::Selection;
-use crate::{Target, deleted, group, import, labels, limit, size, top, volume_copy, volume_show};
+use crate::{Target, deleted, group, import, limit, size, top, volume_copy, volume_show};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -63,13 +63,9 @@ enum Command {
         #[arg(long)]
         group: Option<Name>,
         /// List those that have been deleted, and can still be undeleted.
-        #[arg(long, conflicts_with = "label")]
+        #[arg(long)]
         deleted: bool,
-        #[command(flatten)]
-        filter: labels::Filter,
     },
-    /// Set or remove labels, which say what a volume is for.
-    Label(labels::Change),
     /// Show a volume: its used space, its traffic, and who has it open.
     Show { name: Name },
     /// List the volumes that are in use, busiest first, with their traffic of the last few seconds.
@@ -260,18 +256,14 @@ pub(crate) fn run(
         Command::Copy(args) => volume_copy::run(target, client, args, format),
         Command::Show { name } => volume_show::run(client, &name, format),
         Command::Top { limit } => top::run(client, limit, format),
-        Command::List { group, deleted: true, .. } => {
+        Command::List { group, deleted: true } => {
             let volumes = client.deleted_volumes(group.as_ref())?;
             format.print(&json!({"volumes": volumes}), |_| deleted::list(&volumes))
         }
-        Command::List { group, deleted: false, filter } => {
-            let mut volumes = client.volumes(group.as_ref())?;
-            volumes.retain(|it| filter.admits(&it.labels));
+        Command::List { group, deleted: false } => {
+            let volumes = client.volumes(group.as_ref())?;
             // `json!` would copy the whole list, which may have half a million names.
             format.print(&std::collections::BTreeMap::from([("volumes", &volumes)]), |_| list(&volumes))
-        }
-        Command::Label(change) => {
-            format.print(&client.label_volume(&change.name, &change.request())?, |it| labels::show(&it.labels))
         }
         Command::Grow { name, size } => {
             let volume = client.grow_volume(&name, size)?;

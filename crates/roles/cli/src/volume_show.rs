@@ -54,9 +54,6 @@ fn describe(Report { volume, traffic, group_snapshots, .. }: &Report, group: &Gr
     if let Some(origin) = &volume.clone_of {
         text.field("clone of", [origin.clone()]);
     }
-    if !volume.labels.is_empty() {
-        text.field("labels", crate::labels::lines(&volume.labels));
-    }
     let copies = group.copies.iter().filter(|copy| copy.shard == volume.shard);
     text.field("nodes", [Vec::from_iter(copies.map(|copy| &*copy.node)).join(", ")]);
     text.field("access", [volume::access(volume)]);

@@ -1,7 +1,7 @@
 //! The errors that the API returns. Each message tells the operator what to do next.
 
 use twinsite_api::Name;
-use twinsite_api::admin::{LABELS_MAX, Preference};
+use twinsite_api::admin::Preference;
 use twinsite_protocol::types::extent::{SECTOR, VOLUME_SIZE_MAX};
 use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::witness::PromotionRefused;
@@ -52,12 +52,6 @@ pub(crate) enum Error {
     AdminRequired,
     #[error("this credential is limited to the groups {0}, and the request reaches beyond them")]
     BeyondReach(String),
-    #[error("a group or a volume has at most {LABELS_MAX} labels")]
-    TooManyLabels,
-    #[error("the API has no such path; `/v1/openapi.json` lists those that it has")]
-    NoSuchPath,
-    #[error("this path does not take that method; see `/v1/openapi.json`")]
-    WrongMethod,
     #[error("that is not the id of a command; the error of one whose outcome is unknown names it")]
     NoSuchCommand,
     #[error(

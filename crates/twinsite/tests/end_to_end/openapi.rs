@@ -127,28 +127,3 @@ fn a_misspelt_field_is_refused_and_lists_take_a_limit() {
     let count = |path| call(&lab, "viewer-token", "get", path).1.as_array().unwrap().len();
     assert_eq!(["/v1/groups", "/v1/groups?limit=1", "/v1/events?limit=1"].map(count), [2, 1, 1]);
 }
-
-#[test]
-fn a_snapshot_and_a_clone_can_be_asked_for_again() {
-    let lab = lab();
-    lab.add_volume("v", "g", "a", "1MiB");
-    let post = |path: &str, body: Value| {
-        let request =
-            format!("/v1/{path}?exist_ok=true -H content-type:application/json -d {body}");
-        call(&lab, "token", "post", &request)
-    };
-    for (path, body) in [
-        ("groups/g/snapshots", json!({"name": "s"})),
-        ("groups/g/snapshots", json!({"name": "t"})),
-        ("volumes/v/clone", json!({"name": "c", "snapshot": "s"})),
-    ] {
-        let [first, second] = std::thread::scope(|scope| {
-            [(); 2].map(|()| scope.spawn(|| post(path, body.clone()))).map(|it| it.join().unwrap())
-        });
-        assert!(first.0 == 200 && first.1["id"].is_string(), "{first:?}");
-        assert_eq!((second.0, &second.1["id"]), (200, &first.1["id"]), "{second:?}");
-    }
-    assert_eq!(post("volumes/v/clone", json!({"name": "c", "snapshot": "t"})).1["code"], "exists");
-    lab.admin("volume label c owner=ann").succeeds();
-    assert_eq!(lab.report("volume list --label owner")["volumes"][0]["name"], "c");
-}

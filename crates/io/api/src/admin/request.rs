@@ -122,14 +122,6 @@ fn new_volume_access() -> Access {
     Access::Auto
 }
 
-/// The query string of a creation.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, JsonSchema)]
-pub struct Repeat {
-    /// Succeed if just what is asked for exists already, so that the request can be sent again.
-    #[serde(default)]
-    pub exist_ok: bool,
-}
-
 /// A request to change who may write a volume.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SetVolume {

@@ -263,8 +263,6 @@ pub struct GroupView {
     /// The nodes with a copy of which nobody knows whether they encrypt, as after the loss of the catalog.
     #[serde(default)]
     pub encryption_unknown_at: Vec<String>,
-    #[serde(default)]
-    pub labels: super::Labels,
     #[serde(flatten)]
     pub options: GroupOptions,
     pub volumes: usize,
@@ -489,8 +487,6 @@ pub struct VolumeView {
     /// Null until an upgrade from 0.4 has been finalised.
     #[serde(default)]
     pub nvme: Option<super::NamespaceView>,
-    #[serde(default)]
-    pub labels: super::Labels,
 }
 
 /// The client whose grant may write a volume, or one of its seats.
@@ -577,4 +573,10 @@ pub enum EventKind {
     Placement,
     /// Data has been lost or given up, or may have been.
     Warning,
+}
+
+/// The body of every reply whose status is not a success.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ErrorBody {
+    pub error: String,
 }

@@ -27,7 +27,7 @@ use self::options::ReadsOption;
 use crate::confirm::Confirmation;
 use crate::output::{Format, sites, table};
 use crate::selection::Selection;
-use crate::{hosts, labels, limit, resync, size};
+use crate::{hosts, limit, resync, size};
 
 pub(crate) const NO_GROUPS: &str = "No groups. Make one with `twinsite group create G`.";
 
@@ -56,11 +56,7 @@ enum Command {
         /// Only those in this state. May be repeated.
         #[arg(long, value_parser = state_parser())]
         state: Vec<GroupState>,
-        #[command(flatten)]
-        filter: labels::Filter,
     },
-    /// Set or remove labels, which say what a group is for.
-    Label(labels::Change),
     /// Show a group, why it is in its state, and what to do about it.
     Show { name: Name },
     /// Change some groups.
@@ -152,11 +148,7 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
                 format!("Created group {} on {}.", group.name, nodes(group))
             })
         }
-        Command::List { state, filter } => list(client, &state, &filter, format),
-        Command::Label(change) => format
-            .print(&client.label_group(&change.name, &change.request())?, |it| {
-                labels::show(&it.labels)
-            }),
+        Command::List { state } => list(client, &state, format),
         Command::Show { name } => show::run(client, &name, format),
         Command::Set { selection, prefer, copies_per_site, priority, scrub_period, reads } => {
             let scrub_period_seconds = scrub_period.map(|period| period.as_secs());
@@ -191,19 +183,9 @@ pub(crate) fn run(client: &Client, Args { command, format }: Args) -> anyhow::Re
     }
 }
 
-fn list(
-    client: &Client,
-    states: &[GroupState],
-    filter: &labels::Filter,
-    format: Format,
-) -> anyhow::Result<()> {
+fn list(client: &Client, states: &[GroupState], format: Format) -> anyhow::Result<()> {
     let mut groups = client.status()?.groups;
-    let none = if groups.is_empty() {
-        NO_GROUPS
-    } else {
-        "No group is in that state, or has those labels."
-    };
-    groups.retain(|group| filter.admits(&group.labels));
+    let none = if groups.is_empty() { NO_GROUPS } else { "No group is in that state." };
     groups.retain(|group| states.is_empty() || states.contains(&group.state));
     format.print(&json!({"groups": groups}), |_| {
         if groups.is_empty() { none.to_owned() } else { rows(&groups) }

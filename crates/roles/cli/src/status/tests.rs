@@ -63,7 +63,6 @@ pub(crate) fn group(number: usize, state: GroupState, conditions: [Condition; 2]
         written_elsewhere: false,
         encrypted: false,
         encryption_unknown_at: Vec::new(),
-        labels: Default::default(),
         options: Default::default(),
         volumes: 1,
         size_bytes: 1 << 30,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
-use twinsite_api::admin::{GroupOptions, Labels, Preference, ResumeMode};
+use twinsite_api::admin::{GroupOptions, Preference, ResumeMode};
 use twinsite_api::sync::Admission;
 use twinsite_identity::group_id_of;
 use twinsite_protocol::types::fence::{
@@ -111,8 +111,6 @@ pub(crate) struct Group {
     /// The highest id of a namespace that any of its volumes has had.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub last_namespace: u32,
-    #[serde(default, skip_serializing_if = "Labels::is_empty")]
-    pub labels: Labels,
 }
 
 fn is_zero(number: &u32) -> bool {
@@ -179,8 +177,6 @@ pub(crate) struct Volume {
     /// For those of its `hosts` that are registered.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub admissions: BTreeMap<Name, Admission>,
-    #[serde(default, skip_serializing_if = "Labels::is_empty")]
-    pub labels: Labels,
 }
 
 /// The record of a deleted group. Nodes are ordered to delete a group only if it has a tombstone,
@@ -251,7 +247,6 @@ impl Group {
             snapshots: Vec::new(),
             recovered_at: None,
             last_namespace: 0,
-            labels: Labels::new(),
             priority: 0,
             reads: Reads::Checked,
             limit: IoLimit::default(),
@@ -445,7 +440,6 @@ impl Volume {
             ordered_deletion: None,
             namespace: None,
             admissions: BTreeMap::new(),
-            labels: Labels::new(),
             has_returned: false,
             unconfirmed: false,
             hosts: BTreeMap::new(),

@@ -464,8 +464,7 @@ fn the_format_is_pinned() {
         "placements": copies, "vacating": copies, "cancelled": copies, "founded": true,
         "volumes": [], "deleted_volumes": [[5, "v"]], "given_up": [6], "ignored": [7],
         "acknowledged": [8, 9], "verify": 10, "priority": -1, "resync_paused": true,
-        "scrub_period_seconds": 600, "prefer_auto": true, "last_namespace": 11,
-        "labels": {"owner": "fares"},
+        "scrub_period_seconds": 600, "prefer_auto": true,
     }});
     let tombstone = json!({"tombstone": {"id": 1, "id_high": 2, "placements": copies, "deleted_volumes": [[5, "v"]]}});
     for record in [group, tombstone] {

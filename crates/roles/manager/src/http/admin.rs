@@ -13,7 +13,6 @@ use twinsite_api::admin::*;
 use twinsite_protocol::util::codec;
 
 use super::auth::{Acting, Caller};
-use super::listing::page;
 use super::openapi::{described_routes, document};
 use super::strict::Strict;
 use super::unexpected;
@@ -23,8 +22,8 @@ use crate::manager::{Manager, joined};
 use crate::ops::backup::{self, Backup};
 use crate::ops::{
     adoption, bulk, commands, credentials, deletion, diverged, groups, host_sets, hosts, import,
-    inspect, labels, limits, maintenance, nodes, recovery, registrations, repeats, restores,
-    resync, schedules, snapshots, traffic, upgrade, verify, volumes,
+    inspect, limits, maintenance, nodes, recovery, registrations, restores, resync, schedules,
+    snapshots, traffic, upgrade, verify, volumes,
 };
 
 // Handlers receive the extractors' rejections, so that those get the same JSON body as other
@@ -33,7 +32,6 @@ type Body<T> = Result<Strict<T>, Error>;
 type NamePath = Result<Path<Name>, PathRejection>;
 type TwoNamePath = Result<Path<(Name, Name)>, PathRejection>;
 type Filter = Result<Query<GroupFilter>, QueryRejection>;
-type Options<T> = Result<Query<T>, QueryRejection>;
 type Answer<T> = Result<Json<T>, Error>;
 
 pub(super) fn routes(manager: &Manager) -> Router<Manager> {
@@ -68,7 +66,6 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         get_with "/groups/{group}/verify" verified_so_far (Look, Path): "How far the latest comparison has got",
         post_with "/groups/{group}/verify" verify (Operate, Path): "Compare a group's copies, and repair damaged blocks",
         post_with "/groups/{group}/set" set_group (Operate, Path): "Change a group",
-        post_with "/groups/{group}/labels" label_group (Operate, Path): "Set or remove labels of a group",
         get_with "/groups/{group}/diverged" list_diverged (Look, Path): "List the diverged extents that a former survivor saved",
         delete_with "/groups/{group}/diverged" discard_diverged (Administer, Cluster): "Delete the diverged extents, if all have been exported",
         delete_with "/groups/{group}/diverged/all" discard_all_diverged (Administer, Cluster): "Delete the diverged extents, even those that no export has",
@@ -123,7 +120,6 @@ pub(super) fn routes_that_need_reports() -> ApiRouter<Manager> {
         post_with "/volumes/{volume}/grow" grow_volume (Operate, Path): "Make a volume larger",
         post_with "/volumes/{volume}/rename" rename_volume (Operate, Path): "Give a volume that is not open another name",
         post_with "/volumes/{volume}/set" set_volume (Operate, Path): "Change who may write a volume",
-        post_with "/volumes/{volume}/labels" label_volume (Operate, Path): "Set or remove labels of a volume",
         post_with "/volumes/{volume}/release" release (Operate, Path): "Take a volume, or one of its seats, from its holder",
         post_with "/volumes/{volume}/resume" resume_volume (Operate, Path): "Let members of a shared volume write again after a split that they lost",
         post_with "/volumes/{volume}/hosts/{host}" attach (Operate, Path): "Let a host use a volume",
@@ -279,37 +275,22 @@ fn first<T>(limit: Option<usize>, mut all: Vec<T>) -> Json<Vec<T>> {
 async fn list_groups(
     State(manager): State<Manager>,
     by: Operator,
-    options: Options<Page>,
-    with: Options<WithLabel>,
+    filter: Filter,
 ) -> Answer<Vec<GroupView>> {
-    let (options, label) = (options?.0, with?.0.label);
-    let mut groups = match &options.group {
-        Some(name) => vec![inspect::group(&manager.state(), name)?],
+    let GroupFilter { group, limit } = filter?.0;
+    let groups = match group {
+        Some(name) => vec![inspect::group(&manager.state(), &name)?],
         None => inspect::status(&manager.state()).groups,
     };
-    groups
-        .retain(|it| by.reaches(&it.name) && label.iter().all(|label| label.is_among(&it.labels)));
-    page(&options, groups, |it| (&it.name, None))
-}
-
-async fn label_group(
-    Acting(manager): Acting,
-    name: NamePath,
-    body: Body<SetLabels>,
-) -> Answer<GroupView> {
-    run_detached(labels::of_group(manager, name?.0, body?.0)).await
+    Ok(first(limit, by.sift(groups, |it| &it.name)))
 }
 
 async fn group(State(manager): State<Manager>, name: NamePath) -> Answer<GroupView> {
     inspect::group(&manager.state(), &name?.0).map(Json)
 }
 
-async fn create_group(
-    Acting(manager): Acting,
-    repeat: Options<Repeat>,
-    body: Body<CreateGroup>,
-) -> Answer<GroupView> {
-    run_detached(repeats::group(manager, body?.0, repeat?.0)).await
+async fn create_group(Acting(manager): Acting, body: Body<CreateGroup>) -> Answer<GroupView> {
+    run_detached(groups::create(manager, body?.0)).await
 }
 
 async fn delete_group(Acting(manager): Acting, name: NamePath) -> Answer<()> {
@@ -359,20 +340,18 @@ async fn set_group(
 async fn list_snapshots(
     State(manager): State<Manager>,
     by: Operator,
-    options: Options<Page>,
+    filter: Filter,
 ) -> Answer<Vec<SnapshotView>> {
-    let options = options?.0;
-    let snapshots = snapshots::list(&manager.state(), options.group.as_ref())?;
-    page(&options, by.sift(snapshots, |it| &it.group), |it| (&it.group, Some(&it.name)))
+    let GroupFilter { group, limit } = filter?.0;
+    Ok(first(limit, by.sift(snapshots::list(&manager.state(), group.as_ref())?, |it| &it.group)))
 }
 
 async fn create_snapshot(
     Acting(manager): Acting,
     group: NamePath,
-    repeat: Options<Repeat>,
     body: Body<CreateSnapshot>,
 ) -> Answer<SnapshotView> {
-    run_detached(repeats::snapshot(manager, group?.0, body?.0, repeat?.0)).await
+    run_detached(snapshots::create(manager, group?.0, body?.0)).await
 }
 
 async fn delete_snapshot(
@@ -406,10 +385,9 @@ async fn roll_back(
 async fn clone_volume(
     Acting(manager): Acting,
     volume: NamePath,
-    repeat: Options<Repeat>,
     body: Body<CloneVolume>,
 ) -> Answer<VolumeView> {
-    run_detached(repeats::clone(manager, volume?.0, body?.0, repeat?.0)).await
+    run_detached(restores::clone(manager, volume?.0, body?.0)).await
 }
 
 async fn losses(State(manager): State<Manager>, by: Operator) -> Json<Vec<GroupLoss>> {
@@ -609,34 +587,18 @@ async fn note_exported(
 async fn volumes(
     State(manager): State<Manager>,
     by: Operator,
-    options: Options<Page>,
-    with: Options<WithLabel>,
+    filter: Filter,
 ) -> Answer<Vec<VolumeView>> {
-    let (options, label) = (options?.0, with?.0.label);
-    let mut volumes = inspect::volumes(&manager.state(), options.group.as_ref())?;
-    volumes
-        .retain(|it| by.reaches(&it.group) && label.iter().all(|label| label.is_among(&it.labels)));
-    page(&options, volumes, |it| (&it.group, Some(&it.name)))
-}
-
-async fn label_volume(
-    Acting(manager): Acting,
-    name: NamePath,
-    body: Body<SetLabels>,
-) -> Answer<VolumeView> {
-    run_detached(labels::of_volume(manager, name?.0, body?.0)).await
+    let GroupFilter { group, limit } = filter?.0;
+    Ok(first(limit, by.sift(inspect::volumes(&manager.state(), group.as_ref())?, |it| &it.group)))
 }
 
 async fn volume(State(manager): State<Manager>, name: NamePath) -> Answer<VolumeView> {
     inspect::volume(&manager.state(), &name?.0).map(Json)
 }
 
-async fn create_volume(
-    Acting(manager): Acting,
-    repeat: Options<Repeat>,
-    body: Body<CreateVolume>,
-) -> Answer<VolumeView> {
-    run_detached(repeats::volume(manager, body?.0, repeat?.0)).await
+async fn create_volume(Acting(manager): Acting, body: Body<CreateVolume>) -> Answer<VolumeView> {
+    run_detached(volumes::create(manager, body?.0)).await
 }
 
 async fn grow_volume(

@@ -12,7 +12,7 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use twinsite_api::admin::{self, COMMAND_HEADER, Client, ErrorBody, ErrorCode, OVERVIEW_PATH};
+use twinsite_api::admin::{self, COMMAND_HEADER, Client, ErrorBody, OVERVIEW_PATH};
 use twinsite_identity::Role;
 
 use crate::caller::Operator;
@@ -131,7 +131,7 @@ async fn relayed(
         }
         _ => None,
     };
-    let body = Json(ErrorBody { error: error.to_string(), code: ErrorCode::Unavailable });
+    let body = Json(ErrorBody { error: error.to_string() });
     (status.unwrap_or(StatusCode::BAD_GATEWAY), body).into_response()
 }
 

@@ -1,10 +1,10 @@
-//! Gives each error its code and its HTTP status.
+//! Gives each error its HTTP status.
 
 use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
-use twinsite_api::admin::{ErrorBody, ErrorCode, UNSETTLED_HEADER};
+use twinsite_api::admin::{ErrorBody, UNSETTLED_HEADER};
 
 use crate::error::Error;
 
@@ -12,9 +12,8 @@ impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let close = matches!(self, Error::NodeRemoved(_)).then_some([(CONNECTION, "close")]);
         let unsettled = is_unsettled(&self).then_some([(UNSETTLED_HEADER, "1")]);
-        let code = code_of(&self);
-        let body = Json(ErrorBody { error: self.to_string(), code });
-        (status_of(code), close, unsettled, body).into_response()
+        let body = Json(ErrorBody { error: self.to_string() });
+        (status_of(&self), close, unsettled, body).into_response()
     }
 }
 
@@ -27,73 +26,18 @@ fn is_unsettled(error: &Error) -> bool {
     )
 }
 
-fn status_of(code: ErrorCode) -> StatusCode {
-    use ErrorCode::*;
-    match code {
-        Invalid => StatusCode::BAD_REQUEST,
-        Unauthenticated => StatusCode::UNAUTHORIZED,
-        Forbidden => StatusCode::FORBIDDEN,
-        NoSuchGroup | NoSuchVolume | NoSuchSnapshot | NoSuchHost | NotAttached | NotFound => {
-            StatusCode::NOT_FOUND
-        }
-        WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
-        Exists | InUse | Locked | NoRoom | Busy | Conflict => StatusCode::CONFLICT,
-        TicketLapsed => StatusCode::GONE,
-        WrittenSince => StatusCode::PRECONDITION_FAILED,
-        NotActive => StatusCode::MISDIRECTED_REQUEST,
-        TooManyTickets => StatusCode::TOO_MANY_REQUESTS,
-        Internal => StatusCode::INTERNAL_SERVER_ERROR,
-        Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-    }
-}
-
-fn code_of(error: &Error) -> ErrorCode {
+fn status_of(error: &Error) -> StatusCode {
     use Error::*;
     match error {
-        NoSuchGroup(_) => ErrorCode::NoSuchGroup,
-        NoSuchVolume(_) | NoSuchDeletedVolume(_) | VolumeDeleted(_) => ErrorCode::NoSuchVolume,
-        NoSuchSnapshot { .. } => ErrorCode::NoSuchSnapshot,
-        NoSuchHost(_) => ErrorCode::NoSuchHost,
-        NotAttached { .. } => ErrorCode::NotAttached,
-        GroupExists(_)
-        | VolumeExists { .. }
-        | NameTaken { .. }
-        | NameReused(_)
-        | NameAtGateway(_)
-        | NodeExists { .. }
-        | SnapshotExists { .. } => ErrorCode::Exists,
-        OpenAtRename { .. }
-        | GroupNotEmpty { .. }
-        | GatewayInUse(_)
-        | HostSetInUse(_)
-        | HostInUse { .. }
-        | VolumeInUse { .. }
-        | NodeNotEmpty { .. } => ErrorCode::InUse,
-        SnapshotLocked { .. } => ErrorCode::Locked,
-        TooFewNodes { .. }
-        | TooFewEncrypt { .. }
-        | NoNodeForCopy { .. }
-        | NowhereToGo { .. }
-        | TooManySnapshots { .. }
-        | ChainTooDeep(_) => ErrorCode::NoRoom,
-        StillBeingCreated(_)
-        | BeingDeleted(_)
-        | RollbackUnderWay(_)
-        | SnapshotUnderWay { .. }
-        | PromotionUnderWay(_) => ErrorCode::Busy,
-        NoToken => ErrorCode::Unauthenticated,
-        Forbidden { .. }
-        | MayOnlyLook
-        | AdminRequired
-        | BeyondReach(_)
-        | ForeignHost(_)
-        | NodeRemoved(_) => ErrorCode::Forbidden,
-        WrittenSince(_) | DeletedLate { .. } => ErrorCode::WrittenSince,
-        TicketLapsed => ErrorCode::TicketLapsed,
-        TooManyTickets => ErrorCode::TooManyTickets,
-        TicketUsed | MadeVoid => ErrorCode::Conflict,
-        WrongMethod => ErrorCode::WrongMethod,
-        NoSuchCommand | NoSuchPath => ErrorCode::NotFound,
+        NoToken => StatusCode::UNAUTHORIZED,
+        Forbidden { .. } | MayOnlyLook | AdminRequired | BeyondReach(_) | NodeRemoved(_) => {
+            StatusCode::FORBIDDEN
+        }
+        WrittenSince(_) | DeletedLate { .. } => StatusCode::PRECONDITION_FAILED,
+        TicketLapsed => StatusCode::GONE,
+        TooManyTickets => StatusCode::TOO_MANY_REQUESTS,
+        TicketUsed | MadeVoid => StatusCode::CONFLICT,
+        NoSuchCommand => StatusCode::NOT_FOUND,
         Malformed(_)
         | BadSize { .. }
         | BadShape
@@ -103,29 +47,46 @@ fn code_of(error: &Error) -> ErrorCode {
         | BadShare
         | LinkTooSlow
         | TooManyHosts
-        | TooManyLabels
         | BadScrubPeriod
         | LimitTooLow
         | NoRateNamed
-        | LossNotAccepted => ErrorCode::Invalid,
-        NoSuchNode(_)
+        | LossNotAccepted => StatusCode::BAD_REQUEST,
+        NoSuchGroup(_)
+        | NoSuchVolume(_)
+        | NoSuchNode(_)
         | NoSuchSchedule { .. }
+        | NoSuchDeletedVolume(_)
+        | VolumeDeleted(_)
         | NoSuchProcess(_)
         | NoSuchGateway(_)
         | NoSuchSeat { .. }
+        | NoSuchSnapshot { .. }
         | NotInSnapshot { .. }
         | NoSuchHostSet(_)
+        | NoSuchHost(_)
         | NotInHostSet { .. }
         | UnheardHost(_)
-        | NothingToFence(_)
-        | MisspeltHost { .. } => ErrorCode::NotFound,
-        FormerSurvivorServes { .. }
+        | MisspeltHost { .. }
+        | NotAttached { .. } => StatusCode::NOT_FOUND,
+        GroupExists(_)
+        | VolumeExists { .. }
+        | NameTaken { .. }
+        | FormerSurvivorServes { .. }
+        | StillBeingCreated(_)
+        | BeingDeleted(_)
         | SeveralDeleted { .. }
+        | NameReused(_)
+        | OpenAtRename { .. }
+        | SnapshotLocked { .. }
+        | GroupNotEmpty { .. }
+        | GatewayInUse(_)
+        | HostSetInUse(_)
         | CannotRegister { .. }
-        | HostBeyondReach { .. }
+        | HostInUse { .. }
         | UnlistedVolumes(_)
         | NotAdopted { .. }
         | UnvouchedSurvivor(_)
+        | NameAtGateway(_)
         | NameNotYetFree { .. }
         | NamesUnknown
         | Upgrade(_)
@@ -133,16 +94,28 @@ fn code_of(error: &Error) -> ErrorCode {
         | NameLost(_)
         | NamesUnheard(_)
         | Shrink { .. }
-        | MaintenanceWouldStop(_)
+        | TooFewNodes { .. }
+        | TooFewEncrypt { .. }
         | ExpiredBeforeMaintenance(_)
+        | MaintenanceWouldStop(_)
         | NotBack(_)
         | Unsettled { .. }
         | UnfitSite { .. }
+        | NoNodeForCopy { .. }
+        | NodeExists { .. }
         | WrongSite { .. }
+        | NowhereToGo { .. }
+        | VolumeInUse { .. }
+        | SnapshotExists { .. }
         | SnapshotGivenUp { .. }
         | VolumeGivenUp(_)
+        | SnapshotHasClones { .. }
+        | RollbackUnderWay(_)
         | RollbackWhileHeld(_)
         | NothingToSnapshot(_)
+        | TooManySnapshots { .. }
+        | SnapshotUnderWay { .. }
+        | NodeNotEmpty { .. }
         | NodeKeepsDiverged { .. }
         | NodeKeepsUnsaved { .. }
         | UnsavedLeft { .. }
@@ -152,6 +125,7 @@ fn code_of(error: &Error) -> ErrorCode {
         | HoldingsUnknown(_)
         | NodeRunning(_)
         | ResumesByItself(_)
+        | PromotionUnderWay(_)
         | WriteBackTooEarly { .. }
         | StillSavingDiverged(_)
         | StillSavingImage { .. }
@@ -166,8 +140,8 @@ fn code_of(error: &Error) -> ErrorCode {
         | ImageTurnedUp(_)
         | DivergedLeft(_)
         | RefusedAfterDeletion { .. }
-        | PromotionRefused { .. } => ErrorCode::Conflict,
-        Standby | Superseded => ErrorCode::NotActive,
+        | PromotionRefused { .. } => StatusCode::CONFLICT,
+        Standby | Superseded => StatusCode::MISDIRECTED_REQUEST,
         CannotCreate { .. }
         | Unavailable { .. }
         | Uncommitted { .. }
@@ -196,7 +170,7 @@ fn code_of(error: &Error) -> ErrorCode {
         | NotRolledBack { .. }
         | RollbackUndecided { .. }
         | SnapshotNotTaken { .. }
-        | NotInSync { .. } => ErrorCode::Unavailable,
-        DivergedUnreadable { .. } | Catalog(_) => ErrorCode::Internal,
+        | NotInSync { .. } => StatusCode::SERVICE_UNAVAILABLE,
+        DivergedUnreadable { .. } | Catalog(_) => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }

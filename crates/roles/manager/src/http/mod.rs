@@ -6,7 +6,6 @@ mod console;
 mod dispatch;
 mod errors;
 pub(crate) mod joining;
-mod listing;
 mod openapi;
 mod permissions;
 mod plain;
@@ -67,8 +66,6 @@ pub(crate) fn local_router(manager: Manager, captures: Arc<CaptureCache>) -> Rou
 fn operators_routes(manager: &Manager, captures: Arc<CaptureCache>) -> Router<Manager> {
     console::routes(captures)
         .nest("/v1", admin::routes(manager))
-        .fallback(async || Error::NoSuchPath)
-        .method_not_allowed_fallback(async || Error::WrongMethod)
         .layer(from_fn_with_state(manager.clone(), recorded::operators))
 }
 

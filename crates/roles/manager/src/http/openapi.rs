@@ -61,9 +61,7 @@ fn generate() -> Value {
     let _ = ApiRouter::new().nest("/v1", routes).finish_api_with(&mut api, |api| {
         api.title("twinsite")
             .version(env!("CARGO_PKG_VERSION"))
-            .description(
-                "Times are in RFC 3339. Replies may gain fields, and errors may gain codes.",
-            )
+            .description("Times are in RFC 3339. Replies may gain fields.")
             .default_response::<Json<ErrorBody>>()
     });
     let mut document = serde_json::to_value(api).expect("the document is plain data");

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::{Bytes, to_bytes};
+use axum::body::to_bytes;
 use axum::extract::{self, ConnectInfo, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
@@ -60,11 +60,9 @@ pub(super) async fn operators(
         _ => joined(tokio::spawn(answer)).await,
     };
     if by.groups.is_some() && !response.status().is_success() {
-        if let Ok(ErrorBody { error, code }) = serde_json::from_slice(&body_of(&mut response).await)
-        {
-            let error = without_other_groups(&manager.state(), &by, &error);
-            *response.body_mut() = Json(ErrorBody { error, code }).into_response().into_body();
-        }
+        let error = error_in(&mut response).await.unwrap_or_default();
+        let error = without_other_groups(&manager.state(), &by, &error);
+        *response.body_mut() = Json(ErrorBody { error }).into_response().into_body();
         response.headers_mut().remove(axum::http::header::CONTENT_LENGTH);
     }
     response.extensions_mut().insert(Considered);
@@ -214,13 +212,6 @@ fn is_denial(status: StatusCode) -> bool {
     [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&status)
 }
 
-async fn body_of(response: &mut Response) -> Bytes {
-    let body = std::mem::take(response.body_mut());
-    let bytes = to_bytes(body, usize::MAX).await.expect("a reply is in memory");
-    *response.body_mut() = bytes.clone().into();
-    bytes
-}
-
 /// The reply's error, or for which names a bulk command has failed.
 async fn error_in(response: &mut Response) -> Option<String> {
     #[derive(Default, Deserialize)]
@@ -230,8 +221,10 @@ async fn error_in(response: &mut Response) -> Option<String> {
         failed: Vec<Failure>,
     }
 
-    let Said { error, failed } =
-        serde_json::from_slice(&body_of(response).await).unwrap_or_default();
+    let body = std::mem::take(response.body_mut());
+    let bytes = to_bytes(body, usize::MAX).await.expect("a reply is in memory");
+    let Said { error, failed } = serde_json::from_slice(&bytes).unwrap_or_default();
+    *response.body_mut() = bytes.into();
     if !response.status().is_success() {
         return error.or_else(|| Some(response.status().to_string()));
     }

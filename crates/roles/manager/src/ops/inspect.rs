@@ -316,7 +316,6 @@ fn volume_view(
         holders,
         fenced: refused.into_iter().chain(barred).collect(),
         clone_of: group.origin_of(volume).map(|(of, at)| format!("{}@{}", of.name, at.name)),
-        labels: volume.labels.clone(),
         limit: volume.limit,
         pending: volume.is_pending(),
         given_up: restores::is_given_up(state, group, volume),

@@ -4,7 +4,6 @@ mod access;
 mod catalog;
 mod commands;
 mod deployment;
-mod drivers;
 mod encryption;
 mod failures;
 mod fences;

@@ -42,14 +42,6 @@ impl Client {
         self.post("groups", request, Some(CHANGE_TIMEOUT))
     }
 
-    pub fn label_group(&self, group: &Name, request: &SetLabels) -> Result<GroupView, Error> {
-        self.post(&format!("groups/{group}/labels"), request, Some(CHANGE_TIMEOUT))
-    }
-
-    pub fn label_volume(&self, volume: &Name, request: &SetLabels) -> Result<VolumeView, Error> {
-        self.post(&format!("volumes/{volume}/labels"), request, Some(CHANGE_TIMEOUT))
-    }
-
     pub fn delete_group(&self, group: &Name) -> Result<(), Error> {
         self.delete(&format!("groups/{group}"))
     }

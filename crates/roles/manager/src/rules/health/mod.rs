@@ -226,7 +226,6 @@ impl<'a> GroupHealth<'a> {
             written_elsewhere: false,
             encrypted: false,
             encryption_unknown_at: Vec::new(),
-            labels: group.labels.clone(),
             options: GroupOptions {
                 shards: bundles.among_first(group.options.shards),
                 ..group.options
