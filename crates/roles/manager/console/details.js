@@ -1,6 +1,5 @@
 // The panel that a group or a volume opens to.
 
-import { button } from "./changes.js";
 import { byId, html, show } from "./dom.js";
 import { holder, micros, opener, statePill, used } from "./figures.js";
 import { byteRate, bytes, count, plural, rate, time } from "./format.js";
@@ -30,14 +29,13 @@ document.addEventListener("click", (event) => {
   open(link.dataset.open, link.textContent);
 });
 byId("details-close").addEventListener("click", () => open());
-document.addEventListener("keydown", (event) => event.key === "Escape" && kind && !byId("change").open && open());
+document.addEventListener("keydown", (event) => event.key === "Escape" && kind && open());
 
 export function render({ details }) {
   byId("details").hidden = !kind;
   if (!kind) return;
   byId("details-title").textContent = `${kind === "group" ? "Group" : "Volume"} ${name}`;
-  const [actions, facts] = !details ? [[], { Gone: `There is no such ${kind}.` }] : kind === "group" ? group(details) : volume(details);
-  show(byId("details-actions"), actions);
+  const facts = !details ? { Gone: `There is no such ${kind}.` } : kind === "group" ? group(details) : volume(details);
   const known = Object.entries(facts).filter(([, value]) => value);
   show(byId("details-facts"), known.flatMap(([term, value]) => [html("dt", term), html("dd", value)]));
 }
@@ -45,7 +43,7 @@ export function render({ details }) {
 function group({ group: it, volumes, snapshots }) {
   const member = (one) => html("p", opener("volume", one.name), ` ${used(one.used_bytes)} of ${bytes(one.size_bytes)}`, one.holders.map((each) => `, ${holder(each)}`));
   const hosts = [...new Set(volumes.rows.flatMap((one) => one.hosts))];
-  const facts = {
+  return {
     State: [statePill(it.shown), ...notes(it)],
     Serving: serving(it),
     "At risk": it.at_risk && `${bytes(it.at_risk.bytes)} in ${plural(it.at_risk.writes, "write")}, since ${time(it.at_risk.since)}`,
@@ -57,14 +55,13 @@ function group({ group: it, volumes, snapshots }) {
     Volumes: some(volumes, member),
     Snapshots: some(snapshots, snapshot),
   };
-  return [[button("create-volume", "Add a volume", it.name), button("snapshot", "Take a snapshot", it.name)], facts];
 }
 
 function volume({ group: its, volumes, snapshots }) {
   const [it] = volumes.rows;
-  if (!it) return [[], { Gone: "It has been deleted." }];
+  if (!it) return { Gone: "It has been deleted." };
   const lines = (all, otherwise) => (all.length ? all.map((text) => html("p", text)) : otherwise);
-  const facts = {
+  return {
     Group: [opener("group", its.name), " ", statePill(its.shown), ...notes(its)],
     Size: `${bytes(it.size_bytes)}, with ${used(it.used_bytes)} used${it.pending ? ", and a change pending" : ""}`,
     "Clone of": it.clone_of,
@@ -79,7 +76,6 @@ function volume({ group: its, volumes, snapshots }) {
     "Group's limit": it.limits[1],
     "Group's snapshots": some(snapshots, snapshot),
   };
-  return [[button("grow", "Grow", it.name), button("snapshot", "Take a snapshot of its group", its.name)], facts];
 }
 
 const copy = ({ node, site, in_sync, condition }) =>

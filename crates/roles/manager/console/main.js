@@ -1,7 +1,6 @@
 // Signs in, asks the manager for an overview every second, and hands it to the panels.
 
 import * as capacity from "./capacity.js";
-import * as changes from "./changes.js";
 import * as deleted from "./deleted.js";
 import * as details from "./details.js";
 import { byId, html, prose, show } from "./dom.js";
@@ -71,7 +70,7 @@ function render(overview, asked) {
   byId("pulse").textContent = `Live, as of ${time(overview.now)}`;
   byId("inventory").textContent =
     [plural(totals.groups, "group"), plural(totals.volumes, "volume"), bytes(totals.size_bytes)].join(" · ");
-  for (const part of [panels, plots, capacity, changes, ...lists]) part.render(overview);
+  for (const part of [panels, plots, capacity, ...lists]) part.render(overview);
 }
 
 /** An old picture of health must never pass for a current one. */
@@ -81,7 +80,6 @@ function checkAge() {
   document.title = "No news from the manager · twinsite";
   byId("pulse").textContent = "Not live";
   main.classList.add("stale");
-  changes.withdraw();
   byId("stale").hidden = false;
   show(
     byId("stale"),
@@ -97,8 +95,6 @@ function askForToken(refused) {
   document.title = "Sign in · twinsite";
   byId("pulse").textContent = byId("inventory").textContent = "";
   main.hidden = byId("stale").hidden = byId("sign-out").hidden = true;
-  byId("change").close();
-  changes.withdraw();
   byId("sign-in").hidden = false;
   byId("refusal").hidden = !refused;
   byId("token").focus();

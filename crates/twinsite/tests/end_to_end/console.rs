@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::harness::web::{Server, agent, get};
 use crate::harness::{Browser, CRAWL, Expect, Lab, Load, MIB, SMALL_JOURNAL, TWINSITE, eventually};
@@ -308,85 +308,6 @@ fn the_slow_and_the_endangered_come_first_and_open_to_their_details() {
     page.wait_for("#filters", "62 in-sync");
     page.wait_for("#rows tr:first-child", "that a promotion gave up");
     assert_eq!(page.complaints(), Vec::<Value>::new());
-}
-
-#[test]
-fn an_admin_does_routine_work_through_the_console_command_and_nothing_else() {
-    let lab = Lab::up("");
-    lab.admin("credential issue ann --role admin --out ann.pem").succeeds();
-    let (server, address) = relay(&lab, "--lab lab --credential ann.pem", "0");
-    let page = Browser::start(&lab);
-    page.open(&address);
-    let change = |button: &str, fields: &[(&str, &str)], outcome: &str| {
-        eventually("the change is offered", || !page.text(button).is_empty());
-        page.click(button);
-        for (name, keys) in fields {
-            page.type_into(&format!("#change [name={name}]"), keys);
-        }
-        page.click("#change-go");
-        page.wait_for("#change-result", outcome);
-    };
-    let close = || page.click("#change-close");
-
-    change("[data-change=create-group]", &[("name", "db"), ("prefer", "b")], "Created group db on");
-    close();
-    let volume = [("name", "data"), ("group", "db"), ("size", "1.5")];
-    for outcome in ["Created volume data, of 1.5 GiB", "exists"] {
-        change("#volumes [data-change=create-volume]", &volume, outcome);
-        close();
-    }
-    page.wait_for("#volume-rows", "data");
-    page.click("#volume-rows [data-open=volume]");
-    change("#details [data-change=snapshot]", &[("name", "monday")], "Took snapshot monday");
-    close();
-    change(
-        "#details [data-change=grow]",
-        &[("size", "900"), ("unit", "T")],
-        "larger than any node",
-    );
-    close();
-    assert_eq!(lab.group("db")["prefer"], "b");
-    assert_eq!(lab.report("volume show data")["size_bytes"], 900_u64 << 40);
-
-    lab.wait_in_sync();
-    lab.admin("wait witness").succeeds();
-    let begin = "[data-change=begin-maintenance]";
-    change(begin, &[("targets", "a-node-0 b-node-0")], "1 group could stop: db");
-    assert_eq!(page.text("#change-go"), "Preview");
-    close();
-    change(begin, &[("targets", "a-node-0")], "at one site only");
-    assert_eq!(lab.report("status")["maintenance"], json!([]), "a preview changes nothing");
-    page.click("#change-go");
-    page.wait_for("#change-result", "You may stop them now");
-    close();
-    page.wait_for("#site-a", "a-node-0: maintenance");
-    change("#end-maintenance", &[], "The maintenance of a-node-0 has ended");
-    close();
-    let trail = lab.admin("audit --json").succeeds();
-    let grown = trail.lines().find(|it| it.contains("/v1/volumes/data/grow")).unwrap();
-    assert!(grown.contains(r#""by":"ann""#) && grown.contains(r#""outcome":"done""#), "{grown}");
-
-    let bearer = format!("Bearer {}", address.split_once("#token=").unwrap().1);
-    let url = |path: &str| format!("{}/v1/{path}", server.url);
-    let with_token = [
-        agent().get(url("catalog")).header("authorization", &bearer).call(),
-        agent().delete(url("volumes/data")).header("authorization", &bearer).call(),
-        agent().post(url("groups/db/promote")).header("authorization", &bearer).send_empty(),
-    ];
-    assert_eq!(with_token.map(|it| it.unwrap().status().as_u16()), [404; 3]);
-    assert_eq!(agent().post(url("groups")).send(r#"{"name":"x"}"#).unwrap().status(), 401);
-
-    // It is started again, with a new token and a viewer's credential.
-    let port = server.url.rsplit(':').next().unwrap().to_owned();
-    drop(server);
-    page.wait_for("#pulse", "Not live");
-    assert_eq!(page.text("[data-change]"), "");
-    let (_server, address) =
-        relay(&lab, "--lab lab --credential lab/credentials/viewer.pem", &port);
-    page.wait_for("#sign-in", "It prints a new one each time it starts");
-    page.type_into("#token", &format!("{address}\n"));
-    page.wait_for("#details", "Volume data");
-    assert_eq!(page.text("[data-change]"), "");
 }
 
 #[test]

@@ -5,17 +5,15 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, RawQuery, State};
+use axum::http::StatusCode;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
-use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::get;
 use axum::{Json, Router};
-use twinsite_api::admin::{self, COMMAND_HEADER, Client, ErrorBody, OVERVIEW_PATH};
-use twinsite_identity::Role;
+use twinsite_api::admin::{Client, ErrorBody, OVERVIEW_PATH};
 
-use crate::caller::Operator;
 use crate::error::Error;
 use crate::manager::{Manager, joined};
 use crate::monitoring::{CaptureCache, Overview, OverviewQuery};
@@ -36,22 +34,10 @@ macro_rules! file_at {
 
 const PAGE: &str = include_str!("../../console/index.html");
 
-/// The changes that the console offers, and the route at which it takes a ticket for each.
-const CHANGES: [&str; 7] = [
-    "/v1/commands",
-    "/v1/groups",
-    "/v1/groups/{group}/snapshots",
-    "/v1/volumes",
-    "/v1/volumes/{volume}/grow",
-    "/v1/maintenance/begin",
-    "/v1/maintenance/end",
-];
-
 const FILES: &[(&str, &str, &str)] = &[
     file_at!("icon.svg", "image/svg+xml"),
     file_at!("style.css", "text/css; charset=utf-8"),
     file_at!("capacity.js", SCRIPT),
-    file_at!("changes.js", SCRIPT),
     file_at!("deleted.js", SCRIPT),
     file_at!("details.js", SCRIPT),
     file_at!("dom.js", SCRIPT),
@@ -99,45 +85,24 @@ pub(super) fn routes(captures: Arc<CaptureCache>) -> Router<Manager> {
     Router::new().route(OVERVIEW_PATH, get(overview)).with_state(captures)
 }
 
-/// Forwards only the console's own routes, so that the browser cannot use the operator's credential
-/// for anything else.
+/// Forwards only the overview route, so that the browser cannot use the operator's credential for
+/// anything else.
 pub(super) fn relayed_routes(manager: Client) -> Router {
-    let look = async |State(manager): State<Client>, RawQuery(query)| {
-        relayed(move || manager.overview(&query.unwrap_or_default()), false).await
-    };
-    let change = async |State(manager): State<Client>, uri: Uri, head: HeaderMap, body: Bytes| {
-        let ticket = head.get(COMMAND_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-        relayed(move || manager.post_raw(uri.path(), ticket.as_ref(), body.into()), true).await
-    };
-    let routes = Router::new().route(OVERVIEW_PATH, get(look));
-    let routes = CHANGES.iter().fold(routes, |routes, path| routes.route(path, post(change)));
-    routes.with_state(manager)
-}
-
-/// The manager's refusal of a change keeps its status. Any other failure gets 502, from which the page
-/// concludes nothing about the outcome.
-async fn relayed(
-    call: impl FnOnce() -> Result<Vec<u8>, admin::Error> + Send + 'static,
-    is_change: bool,
-) -> Response {
-    let error = match joined(tokio::task::spawn_blocking(call)).await {
-        Ok(body) => return ([(CONTENT_TYPE, "application/json")], body).into_response(),
-        Err(error) => error,
-    };
-    let status = match error {
-        // The page would take a 401 for a refusal of the relay's own token.
-        admin::Error::Refused { status, .. } if is_change && status != 401 => {
-            StatusCode::from_u16(status).ok()
+    let forward = async move |RawQuery(query)| {
+        let ask = move || manager.overview(&query.unwrap_or_default());
+        match joined(tokio::task::spawn_blocking(ask)).await {
+            Ok(body) => ([(CONTENT_TYPE, "application/json")], body).into_response(),
+            Err(error) => {
+                let body = Json(ErrorBody { error: error.to_string() });
+                (StatusCode::BAD_GATEWAY, body).into_response()
+            }
         }
-        _ => None,
     };
-    let body = Json(ErrorBody { error: error.to_string() });
-    (status.unwrap_or(StatusCode::BAD_GATEWAY), body).into_response()
+    Router::new().route(OVERVIEW_PATH, get(forward))
 }
 
 async fn overview(
     State(captures): State<Arc<CaptureCache>>,
-    by: Operator,
     query: Result<Query<OverviewQuery>, QueryRejection>,
 ) -> Result<Response, Error> {
     let Query(query) = query?;
@@ -146,8 +111,7 @@ async fn overview(
     let turn = captures.overview_turn.clone().lock_owned().await;
     let look = move || {
         let _turn = turn;
-        let (capture, may_change) = (captures.capture(), by.role != Role::Viewer);
-        Json(Overview::new(&capture, &captures.manager, &query, may_change)).into_response()
+        Json(Overview::new(&captures.capture(), &captures.manager, &query)).into_response()
     };
     Ok(joined(tokio::task::spawn_blocking(look)).await)
 }

@@ -55,8 +55,6 @@ pub(crate) struct OverviewQuery {
 #[derive(Serialize)]
 pub(crate) struct Overview<'a> {
     now: WallTime,
-    /// Whether the caller's role allows the changes that the console offers.
-    may_change: bool,
     notices: &'a [notices::Notice],
     map: &'a Map,
     maintenance: &'a [MaintenanceView],
@@ -107,7 +105,6 @@ impl<'a> Overview<'a> {
         capture: &'a StatusCapture,
         manager: &Manager,
         query: &OverviewQuery,
-        may_change: bool,
     ) -> Self {
         let mut states = BTreeMap::new();
         capture.shown.iter().for_each(|it| *states.entry(*it).or_default() += 1);
@@ -118,7 +115,6 @@ impl<'a> Overview<'a> {
             (search(&query.volume_search), search(&query.snapshot_search));
         Overview {
             now: clock::wall_time(),
-            may_change,
             notices: &capture.notices,
             map: &capture.map,
             maintenance: &capture.status.maintenance,

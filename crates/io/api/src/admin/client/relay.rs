@@ -10,14 +10,4 @@ impl Client {
     pub fn get_raw(&self, path: &str) -> Result<Vec<u8>, Error> {
         self.read(path, READ_TIMEOUT)
     }
-
-    /// Sends a `POST` once. `ticket` is the id that its author has taken for it.
-    pub fn post_raw(
-        &self,
-        path: &str,
-        ticket: Option<&Name>,
-        body: Vec<u8>,
-    ) -> Result<Vec<u8>, Error> {
-        self.exchange(Method::POST, path, ticket, body, Some(CHANGE_TIMEOUT))
-    }
 }
