@@ -30,7 +30,6 @@ mod selection;
 mod size;
 mod snapshot;
 mod status;
-mod support_bundle;
 mod target;
 mod text_block;
 mod top;
@@ -59,10 +58,6 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
-    /// Gather the status, the events, and this machine's settings and logs into one file.
-    ///
-    /// It has no keys, no tokens and no hosts' data. It does have names and addresses.
-    SupportBundle(support_bundle::Args),
     /// Manage groups: the volumes of a group always fail over together.
     Group(group::Args),
     /// Manage volumes.
@@ -112,7 +107,6 @@ pub fn run(target: &Target, command: Command) -> anyhow::Result<()> {
         Command::Status(args) => status::run(&client()?, args),
         Command::Doctor { format } => doctor::run(&client()?, format),
         Command::Guests { format } => guests::run(&client()?, format),
-        Command::SupportBundle(args) => support_bundle::run(target, args),
         Command::Group(args) => group::run(&client()?, args),
         Command::Volume(args) => volume::run(target, &client()?, args),
         Command::Capacity(args) => capacity::run(&client()?, args),

@@ -173,47 +173,6 @@ fn metrics_count_what_happened_and_name_no_volume_and_only_busy_groups() {
 }
 
 #[test]
-fn a_support_bundle_has_no_secret_or_data_and_is_made_without_the_manager_too() {
-    let lab = Lab::up("--encrypt");
-    lab.add_volume("v", "g", "a", "1GiB");
-    lab.connect("a", "v").write(0, &b"card 4111-1111; ".repeat(256)).unwrap();
-    lab.admin("hosts register db1 --nqn nqn.2014-08.org.example:db1 --site a").succeeds();
-    let read = |file: &str| fs::read_to_string(lab.path(file)).unwrap();
-    let key = fs::read_to_string(lab.setting("a-node-0", "master_key_file")).unwrap();
-    let key = key.split_whitespace().find(|it| it.len() == 64).unwrap();
-    let token = fs::read_to_string(lab.manifest()["token_file"].as_str().unwrap()).unwrap();
-    let spare = "# the password is swordfish\nid = 9\nmaster_key_command = 'unlock swordfish'\n";
-    fs::write(lab.path("lab/config/spare.toml"), spare).unwrap();
-    fs::write(lab.path("lab/config/broken.toml"), "password: swordfish").unwrap();
-    fs::write(lab.path("lab/logs/wrapper.log"), format!("+ echo {key}\nand went on\n")).unwrap();
-
-    let said = lab.admin("support-bundle all.tar.gz").succeeds();
-    assert!(said.contains("It lacks settings/broken.toml") && said.lines().count() == 2, "{said}");
-    lab.admin("support-bundle all.tar.gz").fails_saying("exists already");
-    let everything = lab.run("tar", "-xzOf all.tar.gz").succeeds();
-    for secret in [key, token.trim(), "PRIVATE KEY", "DHHC-1", "swordfish", "card 4111"] {
-        assert!(!everything.contains(secret), "{secret}");
-    }
-    lab.run("tar", "-xzf all.tar.gz").succeeds();
-    for (file, words) in [
-        ("status.json", r#""health""#),
-        ("doctor.json", "losing-a"),
-        ("events.json", "db1"),
-        ("settings/a-node-0.toml", "master_key_file"),
-        ("settings/spare.toml", "id = 9"),
-        ("logs/a-node-0.log", "serving metrics"),
-        ("logs/wrapper.log", "and went on"),
-    ] {
-        assert!(read(&format!("twinsite-support/{file}")).contains(words), "{file}");
-    }
-
-    lab.control("kill witness").succeeds();
-    let said = lab.admin("support-bundle local.tar.gz").succeeds();
-    assert!(said.contains("It lacks the manager's reports"), "{said}");
-    assert!(lab.run("tar", "-tzf local.tar.gz").succeeds().contains("logs/manager-0.log"));
-}
-
-#[test]
 fn metrics_count_snapshots_and_their_space() {
     let lab = Lab::with_volume("4MiB");
     for name in ["old", "new"] {

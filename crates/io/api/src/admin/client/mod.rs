@@ -3,7 +3,6 @@
 mod calls;
 mod commands;
 mod joining;
-mod relay;
 mod takeover;
 
 use std::path::Path;
