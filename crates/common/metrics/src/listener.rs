@@ -1,4 +1,4 @@
-//! `/metrics`, `/healthz`, `/readyz` and `/targets`, in plain HTTP and for anybody who can connect.
+//! `/metrics`, `/healthz` and `/readyz`, in plain HTTP and for anybody who can connect.
 
 use std::io;
 use std::net::SocketAddr;
@@ -32,11 +32,6 @@ const HEAD_LEN_MAX: usize = 8 << 10;
 pub trait MetricsSource: Send + Sync + 'static {
     fn health(&self) -> Health;
     fn describe(&self, page: &mut Page);
-
-    /// The processes to scrape, as the JSON of Prometheus's discovery by HTTP, if this one knows them.
-    fn targets(&self) -> Option<String> {
-        None
-    }
 }
 
 /// The health of this process alone. Unreachable peers do not count, because a restart would not
@@ -68,7 +63,6 @@ pub fn serve(
     };
     let routes = Router::new()
         .route("/metrics", get(move |State(source)| metrics(role, source)))
-        .route("/targets", get(targets))
         .route("/healthz", get(|State(source)| check(source, |it| it != Health::Stuck)))
         .route("/readyz", get(|State(source)| check(source, |it| it == Health::Ready)))
         .with_state(Arc::new(source) as Arc<dyn MetricsSource>);
@@ -107,12 +101,6 @@ async fn metrics(role: &str, source: Arc<dyn MetricsSource>) -> impl IntoRespons
         .set(&[], f64::from(source.health() == Health::Ready));
     source.describe(&mut page);
     ([(CONTENT_TYPE, OPEN_METRICS)], page.render())
-}
-
-/// Prometheus keeps the last list that it has got while this fails.
-async fn targets(State(source): State<Arc<dyn MetricsSource>>) -> impl IntoResponse {
-    let list = source.targets().map(|json| ([(CONTENT_TYPE, "application/json")], json));
-    list.ok_or((StatusCode::SERVICE_UNAVAILABLE, "only the active manager lists the targets\n"))
 }
 
 async fn check(source: Arc<dyn MetricsSource>, passes: fn(Health) -> bool) -> impl IntoResponse {

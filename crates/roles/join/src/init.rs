@@ -9,9 +9,7 @@ use twinsite_identity::{Authority, Identity, Role, Terms};
 use twinsite_protocol::types::ids::WitnessId;
 use twinsite_settings::{Joining, ManagerSettings, WitnessSettings};
 
-use crate::machine::{
-    Machine, Metrics, address, listener, make_folder_for, settings_text, write_secret,
-};
+use crate::machine::{Machine, address, listener, make_folder_for, settings_text, write_secret};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -21,8 +19,6 @@ pub struct Args {
     /// The manager's port. The witness takes the next.
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..65535))]
     port: u16,
-    #[command(flatten)]
-    metrics: Metrics,
     #[command(flatten)]
     token: NewToken,
 }
@@ -46,7 +42,7 @@ struct NewToken {
 }
 
 /// The manager's settings are written last, so a run that was interrupted can be repeated.
-pub fn run(Args { address: host, port, metrics, token: token_args }: &Args) -> anyhow::Result<()> {
+pub fn run(Args { address: host, port, token: token_args }: &Args) -> anyhow::Result<()> {
     let machine = &token_args.machine;
     let is_by_hand =
         machine.settings("witness").exists() && !machine.credential("witness").exists();
@@ -92,9 +88,7 @@ pub fn run(Args { address: host, port, metrics, token: token_args }: &Args) -> a
     machine.write_settings("witness", &witnesses_settings)?;
     machine.write_settings("manager", &managers_settings)?;
     println!("Founded a deployment. Keep a safe copy of {}.", authority_file.display());
-    let processes = ["manager", "witness"].map(String::from);
-    machine.turn_on(metrics, &processes)?;
-    machine.start(&processes)?;
+    machine.start(&["manager", "witness"].map(String::from))?;
     println!(
         "\nTo administer it:\n    export TWINSITE_API=https://{manager} TWINSITE_CREDENTIAL={}\n\n\
          On each further machine, with its site and what it runs:\n    \

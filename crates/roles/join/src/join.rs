@@ -11,9 +11,7 @@ use twinsite_identity::{Identity, Role, secret};
 use twinsite_protocol::types::ids::{NodeId, Site};
 use twinsite_settings::{Check, GatewaySettings, NodeEntry, NodeSettings, Peers};
 
-use crate::machine::{
-    Machine, Metrics, address, listener, make_folder_for, settings_text, write_secret,
-};
+use crate::machine::{Machine, address, listener, make_folder_for, settings_text, write_secret};
 
 const NODES_MAX: i64 = 64;
 
@@ -48,8 +46,6 @@ pub struct Args {
     /// A site's copies are kept in different racks. [default: as for the machine's other nodes]
     #[arg(long)]
     rack: Option<Name>,
-    #[command(flatten)]
-    metrics: Metrics,
     #[command(flatten)]
     machine: Machine,
 }
@@ -107,7 +103,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     });
     // A node shares the machine's cores with the others that it knows of when it first starts.
     let peers = Peers { nodes: newcomers.iter().filter_map(|it| it.entry.clone()).collect() };
-    let new = Vec::from_iter(newcomers.iter().map(|it| it.process.clone()));
     for Newcomer { process, holder, credential, settings, .. } in newcomers {
         write_secret(&machine.credential(&process), &credential)?;
         write_secret(&machine.own_file(&process, "peers.toml"), &peers.text())?;
@@ -115,7 +110,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         println!("{} has joined.", holder.name());
     }
     enrolled?;
-    machine.turn_on(&args.metrics, &new)?;
     machine.start(&Vec::from_iter(machine.joined().into_iter().filter(|it| !removed.contains(&it))))
 }
 

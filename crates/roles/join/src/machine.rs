@@ -1,7 +1,7 @@
 //! Where a machine keeps its files, and how its processes are started.
 
 use std::fs::{self, DirBuilder, Permissions};
-use std::net::{IpAddr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{IpAddr, Ipv6Addr, ToSocketAddrs};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -11,26 +11,6 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use twinsite_identity::secret;
 use twinsite_settings::Check;
-
-/// A process serves its metrics this far above its own port, and a gateway, which has none, just below the manager.
-const METRICS_PORT_OFFSET: u16 = 2000;
-const GATEWAY_METRICS_PORT: u16 = 9399;
-
-#[derive(Debug, clap::Args)]
-pub(crate) struct Metrics {
-    /// Have every process of the machine serve metrics at this address, to anybody who can connect. A
-    /// gateway takes port 9399, and any other process its own port plus 2000.
-    // It is off because those metrics need no credential. Turn it on where the monitoring has a network
-    // that you trust. See `journal/a-console-that-answers.md`.
-    #[arg(long, value_name = "IP", value_parser = own_address)]
-    metrics: Option<IpAddr>,
-}
-
-/// A process that cannot listen for its metrics does not start, so the address is tried first.
-fn own_address(text: &str) -> anyhow::Result<IpAddr> {
-    let ip = text.parse().context("write an IP address of this machine, with no port")?;
-    TcpListener::bind((ip, 0)).map(|_| ip).context("this machine cannot listen at that address")
-}
 
 /// A process is named here as its files are: `manager`, `witness`, `gateway` or `node-N`.
 #[derive(Debug, clap::Args)]
@@ -88,36 +68,6 @@ impl Machine {
         make_folder_for(&path, 0o755)?;
         secret::write(&path, text)?;
         Ok(fs::set_permissions(path, Permissions::from_mode(0o644))?)
-    }
-
-    /// Gives each of the machine's processes that has no `metrics` that setting. Those that are not `new`
-    /// may be running, and take it up only at a restart, which is the operator's to time.
-    pub(crate) fn turn_on(
-        &self,
-        Metrics { metrics }: &Metrics,
-        new: &[String],
-    ) -> anyhow::Result<()> {
-        let Some(ip) = *metrics else { return Ok(()) };
-        let manager = self.settings("manager").exists().then(|| "manager".to_owned());
-        for process in self.joined().into_iter().chain(manager) {
-            let path = self.settings(&process);
-            let fields: toml::Table = twinsite_settings::parse(&path)?;
-            if fields.contains_key("metrics") {
-                continue;
-            }
-            let port = match fields.get("listen").and_then(|it| it.as_str()?.rsplit_once(':')) {
-                Some((_, own)) => own.parse::<u16>()?.checked_add(METRICS_PORT_OFFSET),
-                None => Some(GATEWAY_METRICS_PORT),
-            };
-            let too_high = || format!("the port is too high; set `metrics` in {}", path.display());
-            let address = SocketAddr::new(ip, port.with_context(too_high)?);
-            let text = fs::read_to_string(&path)?;
-            let text = text.trim_start_matches('\u{feff}');
-            self.write_settings(&process, &format!("metrics = \"{address}\"\n{text}"))?;
-            let when = if new.contains(&process) { "" } else { " once you have restarted it" };
-            println!("The {process} serves its metrics at {address}{when}.");
-        }
-        Ok(())
     }
 
     pub(crate) fn start(&self, processes: &[String]) -> anyhow::Result<()> {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::process::{Child, Command};
 
-use serde_json::Value;
 use twinsite_api::admin::{Access, Client};
 use twinsite_api::joining::{AskPeers, Enrol};
 use twinsite_identity::Credential;
@@ -12,7 +11,6 @@ use twinsite_identity::joining::{Parts, Token};
 use twinsite_protocol::types::ids::Site;
 use twinsite_settings::Peers;
 
-use crate::harness::web::get;
 use crate::harness::{Expect, Lab, TWINSITE, eventually};
 
 const PKI: &str = "w/var/lib/twinsite/pki";
@@ -287,32 +285,6 @@ fn a_mistake_in_joining_is_named_and_a_token_can_do_nothing_else() {
     all.token = all.twinsite("token --root other").succeeds();
     all.joining("x", 5, gateway).fails_saying("of its cluster");
     assert!(!all.scratch.path("x").exists());
-}
-
-#[test]
-fn joining_turns_metrics_on_and_the_manager_lists_who_has_them() {
-    let mut all = Machines::with_volume();
-    let network = all.network.clone();
-    all.joining("a1", 2, "--metrics 192.0.2.1").fails_saying("cannot listen at that address");
-    all.join("a2", 4, &format!("--site a --nodes 1 --gateway --metrics {network}.4"));
-    let said = all.joining("w", 1, &format!("--metrics {network}.1")).succeeds();
-    assert!(said.contains(&format!("{network}.1:9400 once you have restarted it")), "{said}");
-    all.restart("w/etc/twinsite/manager.toml");
-    all.restart("w/etc/twinsite/witness.toml");
-
-    let expected = [("a2", "4:9399"), ("a2-node-1", "4:9402"), ("witness", "1:9401")];
-    let expected = expected.map(|(name, end)| (name.to_owned(), format!("{network}.{end}")));
-    eventually("the manager lists just the processes that have metrics", || {
-        let (_, list) = get(&format!("http://{network}.1:9400/targets"));
-        let text = |it: &Value| it.as_str().unwrap().to_owned();
-        let list = serde_json::from_str::<Vec<Value>>(&list).unwrap_or_default();
-        let listed =
-            list.iter().map(|it| (text(&it["labels"]["instance"]), text(&it["targets"][0])));
-        BTreeMap::from_iter(listed) == BTreeMap::from(expected.clone())
-    });
-    for (_, address) in expected {
-        assert!(get(&format!("http://{address}/metrics")).1.contains("twinsite_build_info"));
-    }
 }
 
 #[test]

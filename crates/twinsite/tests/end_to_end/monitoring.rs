@@ -44,16 +44,11 @@ struct Prometheus(Server);
 
 impl Prometheus {
     fn start(lab: &Lab) -> Prometheus {
-        let manager = lab.process("manager-0")["metrics"].as_str().unwrap().to_owned();
-        let list = json!({"url": format!("http://{manager}/targets"), "refresh_interval": "1s"});
+        let targets = Vec::from_iter(lab.watched().iter().map(|it| it["metrics"].clone()));
         let settings = json!({
             "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
             "rule_files": [format!("{FILES}/alerts.yml")],
-            "scrape_configs": [{
-                "job_name": "twinsite",
-                "static_configs": [{"targets": [manager]}],
-                "http_sd_configs": [list],
-            }],
+            "scrape_configs": [{"job_name": "twinsite", "static_configs": [{"targets": targets}]}],
         });
         fs::write(lab.path("prometheus.yml"), settings.to_string()).unwrap();
         let flags = "--config.file=prometheus.yml --storage.tsdb.path=tsdb \
@@ -131,10 +126,9 @@ fn prometheus_has_data_for_every_panel_and_rule_and_sees_a_cut() {
 }
 
 #[test]
-fn metrics_count_what_happened_and_name_no_volume_and_only_busy_groups() {
+fn metrics_count_what_happened_and_name_no_group_or_volume() {
     let lab = Lab::up("--rtt 40ms");
-    lab.add_volume("needle-volume", "busy-group", "a", "1GiB");
-    lab.add_volume("idle-volume", "needle-group", "a", "1GiB");
+    lab.add_volume("needle-volume", "needle-group", "a", "1GiB");
     lab.wait_in_sync();
     let data = lab.fill("a", "needle-volume", 0, 8 * MIB);
     assert!(lab.connect("b", "needle-volume").read(0, 8 * MIB).unwrap() == data);
@@ -152,15 +146,11 @@ fn metrics_count_what_happened_and_name_no_volume_and_only_busy_groups() {
     });
 
     let mut at_b = lab.connect("b", "needle-volume");
-    lab.split(&[("busy-group", "a"), ("needle-group", "a")]);
+    lab.split(&[("needle-group", "a")]);
     lab.fill("a", "needle-volume", 0, 3 * MIB);
     assert!(at_b.read(0, 512).is_err());
     lab.wait_for_metric("manager-0", r#"twinsite_at_risk_bytes{site="a"}"#, 3 * MIB);
-    lab.wait_for_metric("manager-0", r#"twinsite_groups{state="single-site"}"#, 2);
-    eventually("the group's slowest writes have left a trace", || {
-        let p99 = r#"twinsite_group_p99_seconds{group="busy-group",op="write"}"#;
-        lab.metric("manager-0", p99) >= Some(0.03)
-    });
+    lab.wait_for_metric("manager-0", r#"twinsite_groups{state="single-site"}"#, 1);
     eventually("the error and the arbitration are counted", || {
         let errors = r#"twinsite_request_errors_total{site="b",op="read"}"#;
         lab.metric("b-gateway-0", errors) >= Some(1.0)

@@ -148,20 +148,16 @@ impl<R: Role> Exchange<R> {
         let period =
             if reported || greeting { began.elapsed() * IDLE_FACTOR } else { LONG_POLL_MAX };
 
-        let (version, mut metrics) = (self.in_force.get(), self.metrics_cell.latest());
-        if let Some(metrics) = metrics.as_mut().filter(|_| version < Version::FACTS) {
-            metrics.scraped_at = None;
-        }
         let call = Call {
             id: self.id,
             run: self.run,
             applied: self.applied,
             report,
-            metrics,
+            metrics: self.metrics_cell.latest(),
             certificate_expires: self.credential.expires(),
             removals: self.removals.durable().enforced.clone(),
         };
-        let mut body = version.codec().encode(&call);
+        let mut body = self.in_force.get().codec().encode(&call);
         if let Some(signed) = &self.removals.durable().signed {
             codec::append(signed, &mut body);
         }

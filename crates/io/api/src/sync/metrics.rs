@@ -1,7 +1,6 @@
 //! The metrics of a node, gateway or witness. They are for display only, and no decision depends on
 //! them.
 
-use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::stages::WRITE_STAGES;
 use twinsite_protocol::types::status::PathTrouble;
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::util::{since_20, since_21};
+use twinsite_protocol::util::since_20;
 
 /// One sample of a process's metrics. Counts start when the process does, and those that do not
 /// apply to its role stay at zero.
@@ -46,20 +45,6 @@ pub struct ProcessMetrics {
     /// Some of the processes to which the path is in trouble.
     #[serde(default, with = "since_20")]
     pub troubled_paths: Vec<(Peer, PathTrouble)>,
-    /// The `IP:PORT` at which it serves its metrics, if it does.
-    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
-    pub scraped_at: Option<String>,
-}
-
-impl ProcessMetrics {
-    /// Puts the address from which the process has called in place of a wildcard, and drops what is no address.
-    pub fn called_from(&mut self, caller: IpAddr) {
-        let address = self.scraped_at.take().and_then(|it| it.parse::<SocketAddr>().ok());
-        self.scraped_at = address.map(|it| {
-            let ip = if it.ip().is_unspecified() { caller.to_canonical() } else { it.ip() };
-            SocketAddr::new(ip, it.port()).to_string()
-        });
-    }
 }
 
 /// A process's connections to one set of peers: the nodes of a site, or the witnesses.
@@ -107,19 +92,5 @@ impl MetricsCell {
     /// The latest sample, or `None` before the first.
     pub fn latest(&self) -> Option<ProcessMetrics> {
         self.0.lock().expect("nothing panics while it holds the metrics").clone()
-    }
-}
-
-#[test]
-fn a_wildcard_is_scraped_at_the_address_from_which_its_process_calls() {
-    for (said, listed) in [
-        ("0.0.0.0:9402", Some("192.0.2.7:9402")),
-        ("[::]:9402", Some("192.0.2.7:9402")),
-        ("198.51.100.1:9402", Some("198.51.100.1:9402")),
-        ("name.example/path", None),
-    ] {
-        let mut metrics = ProcessMetrics { scraped_at: Some(said.into()), ..Default::default() };
-        metrics.called_from("::ffff:192.0.2.7".parse().unwrap());
-        assert_eq!(metrics.scraped_at.as_deref(), listed);
     }
 }

@@ -61,11 +61,7 @@ impl Monitor {
         metrics: Option<SocketAddr>,
     ) -> std::io::Result<Monitor> {
         let monitor = Monitor {
-            vitals: ProcessMetrics {
-                site: role.site(),
-                scraped_at: metrics.map(|it| it.to_string()),
-                ..ProcessMetrics::default()
-            },
+            vitals: ProcessMetrics { site: role.site(), ..ProcessMetrics::default() },
             me: role.peer(),
             sites: Arc::new(Mutex::new(nodes.iter().map(|node| (node.id, node.site)).collect())),
             ..Monitor::default()

@@ -56,7 +56,6 @@ fn add(total: &mut ProcessMetrics, lane: &ProcessMetrics) {
         arbitrations,
         // All lanes have the same.
         troubled_paths: _,
-        scraped_at: _,
     } = lane;
     for (total, reach) in places(total).into_iter().zip([at_a, at_b, witnesses]) {
         total.sent_bytes += reach.sent_bytes;

@@ -2,12 +2,11 @@
 //! poll: its report is merged at once, and its reply waits for new orders or a timeout.
 
 use std::fmt::Display;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use axum::extract::{ConnectInfo, Extension, State};
+use axum::extract::{ConnectInfo, State};
 use axum::http::HeaderMap;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
@@ -105,7 +104,6 @@ fn nonsense(error: impl Display) -> Error {
 async fn exchange<R: Role>(
     State(manager): State<Manager>,
     ConnectInfo(caller): ConnectInfo<Caller>,
-    Extension(from): Extension<SocketAddr>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Vec<u8>, Error> {
@@ -136,8 +134,7 @@ async fn exchange<R: Role>(
         let known = state.removals.clone();
         state.hear_removals(R::PEER(id), enforced.clone(), proven.clone());
         heard.had_changes |= is_new || state.removals != known;
-        if let Some(mut metrics) = metrics {
-            metrics.called_from(from.ip());
+        if let Some(metrics) = metrics {
             state.metrics.hear(now, R::PEER(id), run, metrics);
             crate::rules::faults::examine_failures(&mut state, R::PEER(id));
         }

@@ -1,6 +1,5 @@
 //! The metrics and health check of a manager process, whether or not it is the leader.
 
-use serde_json::{Value, json};
 use twinsite_api::LeaderState;
 use twinsite_api::admin::CatalogState;
 use twinsite_metrics::{Health, MetricsSource, Page};
@@ -33,17 +32,6 @@ impl MetricsSource for Leadership {
         {
             capture.describe(page);
         }
-    }
-
-    fn targets(&self) -> Option<String> {
-        let has_heard_all = self.leader().filter(|it| it.manager.now() >= REPORT_TTL);
-        let leader = has_heard_all.filter(|_| self.leader_state().is_active())?;
-        let state = leader.manager.state();
-        let targets = state.metrics.processes().filter_map(|(peer, process)| {
-            let address = process.latest.scraped_at.as_ref()?;
-            Some(json!({"targets": [address], "labels": {"instance": state.name_of(peer)}}))
-        });
-        Some(Value::from_iter(targets).to_string())
     }
 }
 

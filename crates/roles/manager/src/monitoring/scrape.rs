@@ -1,4 +1,5 @@
-//! The manager's Prometheus metrics. None has a label for a volume, or for a group that is idle.
+//! The manager's Prometheus metrics. None has a label for a group or a volume, which bounds their
+//! number.
 
 use twinsite_api::admin::{FaultKind, ResyncPhase};
 use twinsite_api::advice::{self, ClusterContext};
@@ -10,7 +11,6 @@ use super::capture::{StatusCapture, Totals};
 impl StatusCapture {
     pub(crate) fn describe(&self, page: &mut Page) {
         groups(page, &self.totals);
-        busy_groups(page, self);
         exposure(page, &self.totals);
         resync(page, &self.totals);
         processes(page, self);
@@ -59,22 +59,6 @@ fn groups(page: &mut Page, totals: &Totals) {
     .set(&[], totals.scrubbed_bytes as f64);
     page.gauge("scrub_lag_seconds", "How far the slowest group's scrub is behind its schedule.")
         .set(&[], totals.scrub_lag_seconds as f64);
-}
-
-fn busy_groups(page: &mut Page, capture: &StatusCapture) {
-    for (name, figures) in &capture.activity.groups {
-        for (index, op) in ["write", "read"].into_iter().enumerate() {
-            let labels = [("group", name.as_str()), ("op", op)];
-            page.gauge("group_requests_per_second", "Over the last few seconds.")
-                .set(&labels, figures.requests_per_s[index]);
-            page.gauge("group_bytes_per_second", "The data of those requests.")
-                .set(&labels, figures.bytes_per_s[index]);
-            if let Some(micros) = figures.peak_p99_micros[index] {
-                let help = "The highest p99 of any volume over 5 s, in the last minute or two.";
-                page.gauge("group_p99_seconds", help).set(&labels, f64::from(micros) / 1e6);
-            }
-        }
-    }
 }
 
 fn exposure(page: &mut Page, totals: &Totals) {
