@@ -58,7 +58,7 @@ fn the_tour_works() {
 
 #[test]
 fn the_page_on_daily_work_works() {
-    follow("docs/operating.md", 62);
+    follow("docs/operating.md", 60);
 }
 
 #[test]

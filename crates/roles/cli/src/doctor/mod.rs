@@ -68,11 +68,6 @@ pub(crate) fn run(client: &Client, format: Format) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// What `doctor --json` prints.
-pub(crate) fn report(client: &Client) -> anyhow::Result<serde_json::Value> {
-    Ok(json!({"checks": run_checks(client)?}))
-}
-
 fn run_checks(client: &Client) -> anyhow::Result<Vec<Check>> {
     let mut samples = Vec::new();
     for sample in 0..SAMPLES {

@@ -26,7 +26,6 @@ pub(crate) use plain::serve_plain;
 pub(crate) use tls::serve_tls;
 use twinsite_api::admin::Client;
 
-use crate::error::Error;
 use crate::leadership::Leadership;
 use crate::manager::Manager;
 use crate::monitoring::CaptureCache;
