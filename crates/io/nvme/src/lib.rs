@@ -28,6 +28,9 @@ pub const BLOCK: u64 = 512;
 /// The most bytes of data in one command.
 pub const TRANSFER_MAX: usize = 128 << 10;
 
+/// The most bytes that one command deallocates. They must be contiguous, so that a driver can do all of it or none.
+pub const DEALLOCATION_MAX: u64 = 64 << 30;
+
 /// Declares structures that are sent just as they lie in memory. The size of each is checked, and so
 /// is the offset of each field that states one.
 macro_rules! layouts {

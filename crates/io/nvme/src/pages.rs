@@ -160,6 +160,16 @@ layouts! {
         pub(crate) _768: [u8; 256],
     }
 
+    /// What a controller says of the NVM command set.
+    pub struct CommandSetLimits: 16 {
+        pub(crate) _0: [u8; 3],
+        /// `dmrl`: the most ranges of one deallocation.
+        pub ranges @ 3: u8,
+        /// `dmrsl` and `dmsl`: the most blocks of one range, and of all.
+        pub range_blocks: U32,
+        pub blocks @ 8: U64,
+    }
+
     /// One range of a deallocation.
     pub struct BlockRange: 16 {
         pub hints: U32,

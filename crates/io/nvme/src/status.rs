@@ -51,6 +51,7 @@ statuses! {
     CONNECT_BUSY = 0x181;
     CONNECT_INVALID_PARAMETER = 0x182 | DO_NOT_RETRY;
     CONNECT_INVALID_HOST = 0x184 | DO_NOT_RETRY;
+    SIZE_LIMIT_EXCEEDED = 0x183 | DO_NOT_RETRY;
     AUTHENTICATION_REQUIRED = 0x191 | DO_NOT_RETRY;
     UNRECOVERED_READ_ERROR = 0x281 | DO_NOT_RETRY;
     /// A host with multipath sends the command again, by any path.

@@ -127,7 +127,7 @@ pub struct Demand {
 #[derive(Clone, Debug)]
 pub enum HostRequest {
     Read(Extent),
-    /// Writes data or zeros.
+    /// Writes data or zeros. A registered host's must fit one entry of the log.
     Write(Piece),
     /// Asks which ranges of the extent hold data.
     Map(Extent),
@@ -135,8 +135,7 @@ pub enum HostRequest {
     MapWritten(Extent, Box<Bitmaps>),
     /// Fails if the host has been fenced, or if no copy can say.
     Flush,
-    /// Writes zeros to each of these, of which there is at least one. This and the rest are a registered host's.
-    Trim(Vec<Extent>),
+    /// This and the next are a registered host's.
     Reserve(ReservationChange),
     /// Asks for a report of the persistent reservations.
     Reservations,
@@ -152,7 +151,7 @@ impl HostRequest {
                 (0, false, extent.end() <= SECTOR)
             }
             HostRequest::Flush | HostRequest::Reservations => (0, false, true),
-            HostRequest::Trim(_) | HostRequest::Reserve(_) => (0, true, false),
+            HostRequest::Reserve(_) => (0, true, false),
         };
         let is_exempt = matches!(self, HostRequest::Flush | HostRequest::Reserve(_));
         Demand { bytes, writes, is_glance, is_exempt, is_unseen: false, since }

@@ -34,7 +34,7 @@ pub(crate) const SHARD_MEMBERS_MAX: usize = 16;
 pub(crate) const VOLUMES_MAX: usize = 1 << 21;
 
 /// The most bytes that one write or one chunk covers. A request of NBD covers at most 4 GiB.
-pub(crate) const SPAN_MAX: u64 = 64 << 30;
+pub const SPAN_MAX: u64 = 64 << 30;
 
 /// The most pieces in one chunk, and the most blocks or runs in one answer of a store.
 pub(crate) const ITEMS_MAX: usize = 1 << 16;

@@ -10,8 +10,8 @@ use super::controller::{Controller, KEEP_ALIVE_SLACK, VERSION};
 use super::wire::Reply;
 use super::{LAST_NAMESPACE, NAMESPACES_MAX, Namespace, QUEUE_SIZE_MAX, events};
 use crate::command::{Command, identify};
-use crate::pages::{ControllerIdentity, IDENTITY_LEN, NamespaceIdentity, padded};
-use crate::{BLOCK, Status, TRANSFER_MAX};
+use crate::pages::{CommandSetLimits, ControllerIdentity, IDENTITY_LEN, NamespaceIdentity, padded};
+use crate::{BLOCK, DEALLOCATION_MAX, Status, TRANSFER_MAX};
 
 pub(super) const FIRMWARE: &str = env!("CARGO_PKG_VERSION");
 pub(super) const ACCESS_GROUP: u32 = 1;
@@ -45,11 +45,11 @@ impl Controller {
                 let guid = namespace?.ok_or(Status::INVALID_NAMESPACE)?.guid;
                 Reply::with(&[&GUID_FOLLOWS[..], &guid].concat(), len)
             }
-            // The command set has no limits or formats of its own.
+            // The command set has no formats of its own.
             identify::COMMAND_SET_NAMESPACE if is_nvm => {
                 namespace.map(|_| Reply::with(&[], len))?
             }
-            identify::COMMAND_SET_CONTROLLER if is_nvm => Reply::with(&[], len),
+            identify::COMMAND_SET_CONTROLLER if is_nvm => Reply::with(limits().as_bytes(), len),
             _ => return Err(Status::INVALID_FIELD),
         })
     }
@@ -110,6 +110,12 @@ impl Controller {
             ..common
         }
     }
+}
+
+fn limits() -> CommandSetLimits {
+    let blocks = DEALLOCATION_MAX / BLOCK;
+    let (range_blocks, blocks) = ((blocks as u32).into(), blocks.into());
+    CommandSetLimits { ranges: 1, range_blocks, blocks, ..Default::default() }
 }
 
 fn namespace_identity(namespace: &Namespace) -> NamespaceIdentity {

@@ -93,7 +93,7 @@ pub enum Request {
     Read(Extent),
     Write(Extent),
     Flush,
-    /// Its ranges must read as zeros afterwards.
+    /// Its range must read as zeros afterwards.
     Deallocate,
     ChangeReservation,
     /// Answered by [`Answer::Report`].
@@ -112,8 +112,8 @@ pub enum Payload {
         offset: u64,
         data: Bytes,
     },
-    /// There are at most 256, and perhaps none.
-    Deallocate(Vec<Extent>),
+    /// It has at most [`DEALLOCATION_MAX`](crate::DEALLOCATION_MAX) bytes, and perhaps none.
+    Deallocate(Extent),
     Reservation(reservation::Change),
 }
 

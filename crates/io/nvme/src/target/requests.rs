@@ -12,7 +12,7 @@ use crate::command::{Command, io};
 use crate::pages::BlockRange;
 use crate::pdu::{Data, Transfer, Violation, field};
 use crate::reservation::Change;
-use crate::{BLOCK, Status};
+use crate::{BLOCK, DEALLOCATION_MAX, Status};
 
 /// Linux sends a whole page for a list of ranges, however short that is.
 const LIST_MAX: usize = 4096;
@@ -55,6 +55,17 @@ fn extent(first: u64, blocks: u64, size: u64) -> Result<Extent, Status> {
         }
         _ => Err(Status::OUT_OF_RANGE),
     }
+}
+
+/// A host is told to send one range. One that sends several is refused only if they leave a gap.
+fn join(mut ranges: Vec<Extent>) -> Result<Extent, Status> {
+    ranges.sort_by_key(|it| it.offset);
+    let offset = ranges.first().map_or(0, |it| it.offset);
+    let end = ranges
+        .iter()
+        .try_fold(offset, |end, it| (it.offset <= end).then_some(end.max(it.offset + it.len)));
+    let whole = end.map(|end| Extent { offset, len: end - offset });
+    whole.filter(|it| it.len <= DEALLOCATION_MAX).ok_or(Status::SIZE_LIMIT_EXCEEDED)
 }
 
 fn range_count(command: &Command) -> usize {
@@ -127,7 +138,7 @@ impl Running {
                 let extents = ranges.iter().filter(|it| it.blocks != 0).map(|range| {
                     extent(range.first.get(), range.blocks.get().into(), self.namespace_size)
                 });
-                extents.collect::<Result<_, _>>().map(Payload::Deallocate)
+                extents.collect::<Result<_, _>>().and_then(join).map(Payload::Deallocate)
             }
             _ => Change::decode(&self.command, &data).map(Payload::Reservation),
         }

@@ -227,9 +227,7 @@ impl Server {
                             .copy_from_slice(&data);
                         self.writes += 1;
                     }
-                    Payload::Deallocate(all) => {
-                        all.into_iter().for_each(|it| bytes[range(it)].fill(0))
-                    }
+                    Payload::Deallocate(it) => bytes[range(it)].fill(0),
                     Payload::Reservation(change) => store.changes.push(change),
                 }
                 (ticket, Answer::Done)

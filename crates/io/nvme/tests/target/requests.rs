@@ -5,14 +5,14 @@ use std::io::Write;
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use twinsite_nvme::command::{Command, io};
+use twinsite_nvme::command::{Command, admin, identify, io};
 use twinsite_nvme::initiator::Error;
-use twinsite_nvme::pages::BlockRange;
+use twinsite_nvme::pages::{BlockRange, CommandSetLimits};
 use twinsite_nvme::pdu::{Digests, Pdu, Transfer, Violation, field};
 use twinsite_nvme::reservation::{Change, Kind, Registrant, Report};
 use twinsite_nvme::target::{Access, Event, Payload, Ticket};
-use twinsite_nvme::{Status, TRANSFER_MAX};
-use zerocopy::IntoBytes;
+use twinsite_nvme::{DEALLOCATION_MAX, Status, TRANSFER_MAX};
+use zerocopy::{FromBytes, IntoBytes};
 
 use super::pipe::{BOTH, Raw, Rig, SIZE};
 
@@ -167,6 +167,27 @@ fn one_range_outside_the_namespace_fails_a_whole_deallocation() {
     let (command, ranges) = deallocation(&[(0, 1), (SIZE as u64 / 512, 1)]);
     assert_eq!(status(queue.call(command, ranges)), Status::OUT_OF_RANGE);
     assert_eq!(queue.read(1, 0, 512).unwrap(), vec![1; 512]);
+}
+
+#[test]
+fn a_deallocation_is_one_bounded_range_or_is_refused_whole() {
+    let rig = Rig::new();
+    let (mut admin, mut queue) = rig.connect(&rig.host(1, BOTH));
+    let words = [identify::COMMAND_SET_CONTROLLER.into()];
+    let page = admin.ask(Command::new(admin::IDENTIFY, 0, &words).with_transfer(4096)).unwrap();
+    let (limits, _) = CommandSetLimits::ref_from_prefix(&page.data).unwrap();
+    let most = limits.range_blocks.get();
+    assert_eq!((limits.ranges, u64::from(most) * 512), (1, DEALLOCATION_MAX));
+
+    rig.server().change_view(|it| it.namespaces.get_mut(&1).unwrap().size = 1 << 40);
+    queue.write(1, 0, vec![1; 2048].into()).unwrap();
+    for ranges in [&[(0, 1), (2, 1)][..], &[(0, most + 1)], &[(0, most), (most.into(), 1)]] {
+        let (command, ranges) = deallocation(ranges);
+        assert_eq!(status(queue.call(command, ranges)), Status::SIZE_LIMIT_EXCEEDED);
+    }
+    let (command, ranges) = deallocation(&[(2, 1), (1, 2), (3, 1)]);
+    queue.call(command, ranges).unwrap();
+    assert_eq!(queue.read(1, 0, 2048).unwrap(), [vec![1; 512], vec![0; 1536]].concat());
 }
 
 #[test]

@@ -451,10 +451,6 @@ impl Connection {
         let command = match request {
             HostRequest::Read(extent) => Command::Read(extent, token),
             HostRequest::Write(piece) => Command::Write(piece, token),
-            HostRequest::Trim(ranges) => {
-                assert!(!ranges.is_empty(), "a trim has no range");
-                Command::Trim(ranges, token)
-            }
             HostRequest::Reserve(change) => {
                 let host_id = self.host.as_ref().expect("only a registered host reserves").host_id;
                 FenceChange::Reserve { token, host_id, change }.into()

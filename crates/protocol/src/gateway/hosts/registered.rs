@@ -16,7 +16,7 @@ use crate::types::fence::{AnswersStep, Authority, FenceChange, FencingToken, Hos
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
-use crate::types::validate::PART_MAX;
+use crate::types::validate::{PART_MAX, SPAN_MAX};
 use crate::types::version::Version;
 
 /// A write that has been held up is sent at once if its host has used the path within this time.
@@ -133,15 +133,10 @@ impl HostPath {
         request: &HostRequest,
         (marked, read): (FencingToken, u64),
     ) -> FencingToken {
-        let is_one_part = match request {
-            HostRequest::Write(piece) => {
-                piece.content.len() <= PART_MAX && !mutants::active(Mutant::CutHostWrite)
-            }
-            HostRequest::Trim(_) => false,
-            _ => return marked,
-        };
+        let HostRequest::Write(piece) = request else { return marked };
+        assert!(piece.payload() <= PART_MAX && piece.content.len() <= SPAN_MAX, "it would be cut");
         let (path, mark) = marked.authority.path_and_mark().expect("it has been marked");
-        let serial = self.answers.begin(tag, is_one_part);
+        let serial = self.answers.begin(tag);
         let unread = u32::try_from(serial - read).unwrap_or(u32::MAX);
         let unread = if mutants::active(Mutant::ForgetUnread) { 0 } else { unread };
         FencingToken { authority: Authority::HostWrite { path, mark, serial, unread }, ..marked }
@@ -154,8 +149,7 @@ impl HostPath {
         own: (Link, FencingToken),
         (tag, failure): (Tag, Option<Failure>),
     ) {
-        // What has landed of a trim makes its retry by another path late, whose other ranges would then do the same here.
-        self.is_stale |= self.answers.end(tag, failure);
+        self.answers.end(tag, failure);
         let step = match failure {
             _ if shared.in_force < Version::FACTS => None,
             None => self.answers.note_landed(now, self.heard),

@@ -287,10 +287,6 @@ fn split(command: Command) -> SmallVec<[Command; 1]> {
             let parts = cut(Extent { offset, len }, SPAN_MAX);
             parts.map(|part| Command::Write(zeros(part), token)).collect()
         }
-        Command::Trim(ranges, token) => {
-            let zeros = |it: Extent| Piece { offset: it.offset, content: Content::Zero(it.len) };
-            ranges.into_iter().flat_map(|it| split(Command::Write(zeros(it), token))).collect()
-        }
         whole => smallvec![whole],
     }
 }

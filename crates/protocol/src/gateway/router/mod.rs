@@ -74,8 +74,6 @@ pub enum Command {
     Read(Extent, FencingToken),
     /// Writes data or zeros.
     Write(Piece, FencingToken),
-    /// Writes zeros to each of these, of which there is at least one.
-    Trim(Vec<Extent>, FencingToken),
     Reservations(FencingToken),
     /// Asks which ranges of the extent hold data.
     Map(Extent, FencingToken),
@@ -104,7 +102,7 @@ impl Command {
             Command::Map(extent, _) | Command::MapWritten(extent, ..) => {
                 outcome.validate_map(*extent)
             }
-            Command::Write(..) | Command::Trim(..) | Command::Flush(_) => {
+            Command::Write(..) | Command::Flush(_) => {
                 outcome.validate_written()
             }
             Command::Reservations(_) => {

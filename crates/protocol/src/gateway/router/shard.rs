@@ -176,7 +176,6 @@ impl Pending {
             Command::Write(piece, _) => piece.payload(),
             Command::Map(..)
             | Command::MapWritten(..)
-            | Command::Trim(..)
             | Command::Reservations(_)
             | Command::Describe
             | Command::Date
@@ -733,7 +732,6 @@ impl Shard {
                 Request::DatedRead(volume, extent, token, now)
             }
             Command::Read(extent, token) => Request::Read(volume, extent, token),
-            Command::Trim(..) => unreachable!("it has been split into writes"),
             Command::Reservations(token) => Request::Reservations(volume, token),
             Command::Describe => Request::Describe(volume),
             Command::Date => Request::Date(volume),

@@ -77,11 +77,15 @@ fn namespaces_come_grow_and_go_and_keep_their_ids_when_the_catalog_is_lost() {
     assert_eq!(sizes_after("volume delete x --yes --force --purge"), [(1, 2), (2, 3)]);
 
     io.write(id, MIB, [block(1), block(1), block(1)].concat().into()).unwrap();
-    let ranges =
-        [MIB, MIB + 2 * BLOCK as u64].map(|at| [0, 8 << 32, at / 512].map(u64::to_le_bytes));
-    let ranges = Bytes::from_iter(ranges.iter().flat_map(|it| &it[1..]).flatten().copied());
-    use twinsite_nvme::command::io::{DEALLOCATE, MANAGE_DATASET};
-    io.call(Command::new(MANAGE_DATASET, id, &[1, DEALLOCATE]).with_transfer(32), ranges).unwrap();
+    let ranges = [MIB, MIB + 2 * BLOCK as u64].map(|at| [8 << 32, at / 512].map(u64::to_le_bytes));
+    let ranges = Bytes::from_iter(ranges.into_iter().flatten().flatten());
+    let mut deallocate = |ranges: Bytes| {
+        use twinsite_nvme::command::io::{DEALLOCATE, MANAGE_DATASET};
+        let command = Command::new(MANAGE_DATASET, id, &[ranges.len() as u32 / 16 - 1, DEALLOCATE]);
+        status(io.call(command.with_transfer(ranges.len()), ranges))
+    };
+    assert_eq!(deallocate(ranges.clone()), Status::SIZE_LIMIT_EXCEEDED);
+    assert_eq!([ranges.slice(..16), ranges.slice(16..)].map(deallocate), [Status::SUCCESS; 2]);
     assert_eq!(io.read(id, MIB, 3 * BLOCK).unwrap(), [block(0), block(1), block(0)].concat());
 
     for verb in ["kill", "wipe", "start"] {

@@ -20,8 +20,6 @@ const WAIT_STEP: Duration = Duration::from_millis(250);
 struct Running {
     serial: u64,
     tag: Tag,
-    /// Whether it is one entry of the log, and so has not landed in part if that is refused.
-    is_one_part: bool,
 }
 
 #[derive(Default)]
@@ -47,22 +45,21 @@ impl Answers {
     }
 
     /// Returns its serial.
-    pub(in super::super) fn begin(&mut self, tag: Tag, is_one_part: bool) -> u64 {
-        self.running.push_back(Running { serial: self.next, tag, is_one_part });
+    pub(in super::super) fn begin(&mut self, tag: Tag) -> u64 {
+        self.running.push_back(Running { serial: self.next, tag });
         self.next += 1;
         self.next - 1
     }
 
-    /// Returns whether the write has failed, may have landed, and may be sent again.
-    pub(in super::super) fn end(&mut self, tag: Tag, failure: Option<Failure>) -> bool {
+    /// A write is one entry of the log, so nothing of it has landed if that has bounced it.
+    pub(in super::super) fn end(&mut self, tag: Tag, failure: Option<Failure>) {
         let place = self.running.iter().position(|it| it.tag == tag);
         let write = place.and_then(|it| self.running.remove(it));
-        let Some((write, failure)) = write.zip(failure) else { return false };
-        let is_settled = failure.is_bounce() && write.is_one_part || failure.ends_retries();
-        if !is_settled && !mutants::active(Mutant::HideFailedWrite) {
+        let Some((write, failure)) = write.zip(failure) else { return };
+        let is_bounced = failure.is_bounce() && !mutants::active(Mutant::CutHostWrite);
+        if !is_bounced && !failure.ends_retries() && !mutants::active(Mutant::HideFailedWrite) {
             self.withheld.push(write.serial);
         }
-        !is_settled
     }
 
     /// What the log must be told before the path's next write.

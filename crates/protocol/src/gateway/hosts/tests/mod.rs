@@ -138,7 +138,6 @@ impl Fixture {
             Command::Read(_, token) | Command::Map(_, token) | Command::MapWritten(_, token, _) => {
                 self.log.check_read(volume, token).map(|()| Outcome::Read(Vec::new()))
             }
-            Command::Trim(..) => unreachable!("no test sends one"),
             Command::Reservations(token) => self
                 .log
                 .report_reservations(volume, token)

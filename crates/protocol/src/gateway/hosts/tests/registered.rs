@@ -53,19 +53,6 @@ fn a_write_keeps_the_mark_from_before_its_payload_and_its_retry_gets_a_newer_one
 }
 
 #[test]
-fn a_trim_that_is_bounced_in_part_is_not_bounced_again_for_its_own_retry() {
-    let mut fixture = Fixture::new(Access::Auto);
-    let [first, second] = [(); 2].map(|()| fixture.open_path(1, Site::A));
-    let ranges = [0, 8].map(|it| Extent { offset: it * SECTOR, len: SECTOR });
-    fixture.start(first, HostRequest::Trim(ranges.into()));
-    let (tag, request) = fixture.socket(first).fetched.take().expect("it has been asked for");
-    fixture.tell(first, HostEvent::Sent(tag, request, Duration::ZERO));
-    fixture.finish(tag, Err(Failure::Late(fixture.log.committed().index)));
-
-    assert_eq!([fixture.put(second), fixture.put(first)], [DONE; 2]);
-}
-
-#[test]
 fn a_new_writer_of_a_shared_volume_has_the_others_writes_bounced() {
     let mut fixture = Fixture::new(Access::Shared);
     let path = fixture.open_path(1, Site::A);

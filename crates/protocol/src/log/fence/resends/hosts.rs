@@ -218,7 +218,7 @@ impl HostWrites {
         self.listed(spot.path).parts.get_mut(&spot.key()).expect("the lookup is in step")
     }
 
-    /// Two ranges of a trim may begin at one sector, and the longer then stays.
+    /// Only a faulty gateway gives two writes one serial, and the longer then stays.
     fn put(&mut self, path: Index, key: (u64, u64), part: Part) {
         match self.listed(path).parts.get(&key).map(|it| it.len) {
             Some(len) if len >= part.len => return,

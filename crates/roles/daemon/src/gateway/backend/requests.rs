@@ -36,7 +36,6 @@ impl<T> Running<T> {
             HostRequest::Read(extent) => Some((false, extent.len)),
             HostRequest::Write(piece) => Some((true, piece.payload())),
             HostRequest::Map(_) | HostRequest::MapWritten(..) => Some((false, 0)),
-            HostRequest::Trim(_) => Some((true, 0)),
             HostRequest::Flush | HostRequest::Reserve(_) | HostRequest::Reservations => None,
         };
         Running { ticket, image, arrived, work }

@@ -10,10 +10,11 @@ use twinsite_protocol::types::fence::{
 };
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::time::Instant;
-use twinsite_protocol::types::validate::PART_MAX;
+use twinsite_protocol::types::validate::{PART_MAX, SPAN_MAX};
 
-// A write must be one entry of the log, so that a bounce leaves none of it in place.
+// A command must be one entry of the log, so that it gets one verdict.
 const _: () = assert!(twinsite_nvme::TRANSFER_MAX as u64 <= PART_MAX);
+const _: () = assert!(twinsite_nvme::DEALLOCATION_MAX <= SPAN_MAX);
 
 fn extent(target::Extent { offset, len }: target::Extent) -> Extent {
     Extent { offset, len }
@@ -43,9 +44,9 @@ pub(super) fn with_payload(payload: Payload) -> Result<HostRequest, Result<Answe
         Payload::Write { offset, data } => {
             Ok(HostRequest::Write(Piece { offset, content: Content::Data(data) }))
         }
-        Payload::Deallocate(ranges) if ranges.is_empty() => Err(Ok(Answer::Done)),
-        Payload::Deallocate(ranges) => {
-            Ok(HostRequest::Trim(ranges.into_iter().map(extent).collect()))
+        Payload::Deallocate(target::Extent { len: 0, .. }) => Err(Ok(Answer::Done)),
+        Payload::Deallocate(target::Extent { offset, len }) => {
+            Ok(HostRequest::Write(Piece { offset, content: Content::Zero(len) }))
         }
         Payload::Reservation(it) => Ok(HostRequest::Reserve(change(it))),
     }
