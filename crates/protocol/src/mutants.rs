@@ -119,6 +119,10 @@ pub enum Mutant {
     AssumePathHeld,
     /// A registered host's write is cut into parts, so that a bounce can leave some of them in place.
     CutHostWrite,
+    /// A command that has waited in its gateway through a preemption with abort gets a mark from after that.
+    RenewWaitingMark,
+    /// A write goes beneath one that may be a repeat.
+    CoverByRepeat,
     /// A gateway acknowledges a write that the log has refused as a possible repeat.
     AcknowledgeDoubt,
     /// A request from one run of a gateway erases the history of its other runs.

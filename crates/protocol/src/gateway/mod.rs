@@ -234,7 +234,9 @@ impl Gateway {
                     self.hosts.check_cover(tag, cover)
                 }
                 Effect::Local(RouterOutput::Committed(tag, at)) => self.hosts.note_commit(tag, at),
-                Effect::Local(RouterOutput::RollCall(grant)) => self.hosts.answer_roll_call(grant),
+                Effect::Local(RouterOutput::RollCall(grant)) => {
+                    self.hosts.answer_roll_call(now, grant)
+                }
                 Effect::Local(RouterOutput::Inquiry(path, since)) => {
                     self.hosts.inquire(path, since)
                 }

@@ -24,7 +24,6 @@ use crate::types::fence::{
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
-use crate::types::version::Version;
 
 /// A first write that takes longer to get its date may have waited for another connection's queue.
 const PROMPT_DATE: Duration = Duration::from_millis(300);
@@ -164,8 +163,8 @@ impl Connection {
         self.host.is_some() && (self.token().era, self.token().path()) == (era, number)
     }
 
-    pub(super) fn begin_roll_call(&mut self, shared: &mut Shared) {
-        self.host.iter_mut().for_each(|it| it.begin_roll_call(shared, self.link));
+    pub(super) fn begin_roll_call(&mut self, now: Instant, shared: &mut Shared) {
+        self.host.iter_mut().for_each(|it| it.begin_roll_call(now, shared, self.link));
     }
 
     pub(super) fn inquire(&mut self, shared: &mut Shared, since: Index) {
@@ -186,11 +185,17 @@ impl Connection {
     }
 
     /// Learns what it can from the failure of a registered host's request.
-    pub(super) fn note_failure(&mut self, shared: &mut Shared, failure: Failure) {
+    pub(super) fn note_failure(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        tag: Tag,
+        failure: Failure,
+    ) {
         let (Some(host), Some(grantee)) = (&mut self.host, &mut self.grantee) else { return };
         match failure {
             Failure::Late(at) => host.hear(at),
-            Failure::Fenced(Fenced::Reserved) => host.doubt_mark(),
+            Failure::Fenced(Fenced::Reserved) => host.note_conflict(now, tag),
             Failure::NotSeated => grantee.revise(Seat::Unasked),
             Failure::OldStamp(stamp) => {
                 grantee.revise(Seat::Shared);
@@ -331,21 +336,19 @@ impl Connection {
         &mut self,
         now: Instant,
         shared: &mut Shared,
-        demand: Demand,
+        mut demand: Demand,
         checks: usize,
     ) {
-        let failure = self.barred.or(self.standing.err());
+        let mut failure = self.barred.or(self.standing.err());
+        // In a queue it could become overdue, and its host would then send it again as a new write.
+        if self.host.as_mut().is_some_and(|it| it.announce(demand)) {
+            (failure, demand.is_exempt) = (Some(Fenced::Reserved.into()), true);
+        }
         let next = Next { demand, stage: Stage::Preparing, failure, was_probed: false };
         assert!(self.next.replace(next).is_none(), "two requests are announced at once");
         assert!(!(demand.writes && demand.is_glance), "a write is announced as a glance");
         self.has_written |= demand.writes;
         self.last_arrived = demand.since;
-        if let Some(host) = &mut self.host {
-            host.last_used = host.last_used.max(demand.since);
-            if demand.writes && demand.is_exempt {
-                host.doubt_mark();
-            }
-        }
         if demand.is_unseen {
             self.stamps.forget(shared);
         }
@@ -363,9 +366,10 @@ impl Connection {
     pub(super) fn fetch(&mut self, shared: &mut Shared, tag: Tag) {
         assert!(self.is_admitted(), "a payload is fetched without having been admitted");
         self.leave_window(shared, Some(tag));
-        let token = self.token();
-        let marked = self.host.as_ref().map_or((token, 0), |it| (it.marked(token), it.answered()));
-        self.fetching.extend(self.next.take().map(|next| (tag, next, marked)));
+        let (token, next) = (self.token(), self.next.take().expect("it has been admitted"));
+        let marked = |it: &HostPath| (it.marked(token, next.demand.since), it.answered());
+        let marked = self.host.as_deref().map_or((token, 0), marked);
+        self.fetching.push((tag, next, marked));
     }
 
     fn take_fetch(&mut self, tag: Tag) -> Option<(Next, (FencingToken, u64))> {
@@ -441,12 +445,10 @@ impl Connection {
             host.last_used = now;
             let (marked, read) =
                 token_of_fetch.expect("a registered host is asked for each payload");
-            let marked =
-                if mutants::active(Mutant::MarkOnArrival) { host.marked(token) } else { marked };
-            token = match shared.in_force >= Version::FACTS {
-                true => host.begin_write(tag, &request, (marked, read)),
-                false => marked,
-            };
+            let is_renewed = mutants::active(Mutant::MarkOnArrival);
+            let marked = if is_renewed { host.marked(token, now) } else { marked };
+            token =
+                host.begin_write(shared.in_force, (tag, demand.since), &request, (marked, read));
         }
         let command = match request {
             HostRequest::Read(extent) => Command::Read(extent, token),

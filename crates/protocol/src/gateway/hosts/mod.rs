@@ -5,12 +5,13 @@
 //! - `grantee` records a process's grant, and takes the seat before the first write.
 //! - `presence` waits for a seat's occupant to leave, and answers for the occupants that are here.
 //! - `backlog` sees to it that a write which waits here does not change who wins a seat.
-//! - `registered` gives the writes of a registered host their marks.
+//! - `registered` gives the writes of a registered host their marks, and `aborts` the old ones to those that have waited.
 //! - `stamps` keeps out the late writes of hosts that have no seat.
 //! - `repeats` sees to it that the log would recognise a write which its host sends again.
 //! - `checks` finds out whether the host of a write that was held up still waits.
 //! - `calls` has the gateway's own requests, and `running` those of the hosts.
 
+mod aborts;
 mod backlog;
 mod calls;
 mod checks;
@@ -287,7 +288,7 @@ impl Hosts {
         let failure = result.as_ref().err().map(|it| finished.refusal.unwrap_or(*it));
         let result = result.map_err(|failure| {
             if let Some(connection) = self.connections.get_mut(&finished.connection) {
-                connection.note_failure(&mut self.shared, failure);
+                connection.note_failure(now, &mut self.shared, tag, failure);
             }
             finished.refusal.unwrap_or(if failure.is_bounce() { Failure::Bounced } else { failure })
         });

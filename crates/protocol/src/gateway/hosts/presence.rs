@@ -101,9 +101,9 @@ impl Hosts {
     }
 
     /// Tells the log that the client with this grant is still here, if it is.
-    pub(in crate::gateway) fn answer_roll_call(&mut self, grant: Grant) {
+    pub(in crate::gateway) fn answer_roll_call(&mut self, now: Instant, grant: Grant) {
         if let Some(id) = self.host_path(grant) {
-            return self.connections[&id].begin_roll_call(&mut self.shared);
+            return self.connections[&id].begin_roll_call(now, &mut self.shared);
         }
         let shared = &self.shared;
         let open = shared.volumes.get(&grant.volume).into_iter().flat_map(|it| &it.connections);

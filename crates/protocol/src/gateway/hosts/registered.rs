@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
+use super::aborts::Doubts;
 use super::calls::{Call, Question};
 use super::repeats::Answers;
 use super::shared::{Link, Shared};
 use crate::gateway::Tag;
-use crate::gateway::interface::{CheckId, HostEffect, HostRequest, Proof};
+use crate::gateway::interface::{CheckId, Demand, HostEffect, HostRequest, Proof};
 use crate::gateway::router::Command;
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{AnswersStep, Authority, FenceChange, FencingToken, HostAttachment};
@@ -35,6 +36,7 @@ pub(super) struct HostPath {
     /// Whether the next write must first ask for a newer one, and whether that is being done.
     is_stale: bool,
     is_asking: bool,
+    doubts: Doubts,
     pub(super) last_used: Instant,
     /// The check that is to answer a roll call.
     roll_call: Option<CheckId>,
@@ -64,6 +66,7 @@ impl HostPath {
             heard: opened,
             is_stale,
             is_asking,
+            doubts: Doubts::default(),
             last_used,
             roll_call,
             answers,
@@ -75,9 +78,26 @@ impl HostPath {
         self.heard = self.heard.max(committed);
     }
 
-    /// An old mark would cost the host an error, and not just a retry.
-    pub(super) fn doubt_mark(&mut self) {
+    /// The host may have been preempted with an abort, and an old mark would then cost it an error.
+    pub(super) fn doubt_mark(&mut self, now: Instant) {
+        // The commands that wait for a newer mark have arrived since the last doubt.
+        if !self.is_asking {
+            self.doubts.raise(now, self.heard);
+        }
         self.is_stale = true;
+    }
+
+    pub(super) fn note_conflict(&mut self, now: Instant, tag: Tag) {
+        self.doubts.note_refused(tag);
+        self.doubt_mark(now);
+    }
+
+    /// Returns whether it is a write that a reservation keeps out.
+    pub(super) fn announce(&mut self, Demand { writes, is_exempt, since, .. }: Demand) -> bool {
+        self.last_used = self.last_used.max(since);
+        // A host does not repeat a change of reservations that is bounced.
+        self.is_stale |= writes && is_exempt;
+        self.doubts.announce(since) && writes && !is_exempt
     }
 
     /// Whether a write may be given its mark. If not, this sees to it that there is a newer one, and that
@@ -116,8 +136,9 @@ impl HostPath {
         Ok(())
     }
 
-    pub(super) fn marked(&self, token: FencingToken) -> FencingToken {
-        let mark = Index(self.heard.0 + 8 * u64::from(mutants::active(Mutant::MarkUncommitted)));
+    pub(super) fn marked(&self, token: FencingToken, arrived: Instant) -> FencingToken {
+        let heard = self.doubts.mark_of(arrived).unwrap_or(self.heard);
+        let mark = Index(heard.0 + 8 * u64::from(mutants::active(Mutant::MarkUncommitted)));
         FencingToken { authority: Authority::Host { path: token.path(), mark }, ..token }
     }
 
@@ -129,12 +150,17 @@ impl HostPath {
     /// The token for a request that was `marked` when the host had `read` so many answers.
     pub(super) fn begin_write(
         &mut self,
-        tag: Tag,
+        in_force: Version,
+        (tag, arrived): (Tag, Instant),
         request: &HostRequest,
         (marked, read): (FencingToken, u64),
     ) -> FencingToken {
         let HostRequest::Write(piece) = request else { return marked };
         assert!(piece.payload() <= PART_MAX && piece.content.len() <= SPAN_MAX, "it would be cut");
+        self.doubts.note_sent(arrived, tag);
+        if in_force < Version::FACTS {
+            return marked;
+        }
         let (path, mark) = marked.authority.path_and_mark().expect("it has been marked");
         let serial = self.answers.begin(tag);
         let unread = u32::try_from(serial - read).unwrap_or(u32::MAX);
@@ -194,8 +220,8 @@ impl HostPath {
     }
 
     /// Only what the host sends from now on shows that it has kept this path.
-    pub(super) fn begin_roll_call(&mut self, shared: &mut Shared, link: Link) {
-        self.doubt_mark();
+    pub(super) fn begin_roll_call(&mut self, now: Instant, shared: &mut Shared, link: Link) {
+        self.doubt_mark(now);
         let earlier = self.roll_call.take();
         shared.effects.extend(earlier.map(|it| (link.id, HostEffect::DropCheck(it))));
         self.roll_call = Some(shared.ask_for_check(link, Proof::Fresh));

@@ -102,9 +102,7 @@ impl Command {
             Command::Map(extent, _) | Command::MapWritten(extent, ..) => {
                 outcome.validate_map(*extent)
             }
-            Command::Write(..) | Command::Flush(_) => {
-                outcome.validate_written()
-            }
+            Command::Write(..) | Command::Flush(_) => outcome.validate_written(),
             Command::Reservations(_) => {
                 require(matches!(outcome, Outcome::Reservations(_)), "it is not a report")
             }

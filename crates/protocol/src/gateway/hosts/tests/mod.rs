@@ -118,7 +118,9 @@ impl Fixture {
         match self.log.apply_next() {
             Some(Applied::Refused(failure) | Applied::Inquiry(_, failure)) => Err(failure),
             Some(Applied::RollCall(calls, failure)) => {
-                calls.into_iter().for_each(|(_, grant)| self.hosts.answer_roll_call(grant));
+                calls
+                    .into_iter()
+                    .for_each(|(_, grant)| self.hosts.answer_roll_call(self.now, grant));
                 failure.map_or(Ok(Outcome::Written), Err)
             }
             Some(Applied::Described(description)) => Ok(Outcome::Described(description)),

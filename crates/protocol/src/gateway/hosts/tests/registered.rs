@@ -79,6 +79,44 @@ fn a_host_that_registers_again_loses_only_the_write_that_was_aborted_whatever_pa
     assert_eq!([third, busy].map(|it| fixture.put(it)), [DONE; 2]);
 }
 
+/// Three writes wait in the driver through an abort, and their host registers again by another path.
+fn write_what_has_waited_through_an_abort(version: Version) -> (Fixture, ConnectionId) {
+    let mut fixture = Fixture::of_version(version, Access::Shared);
+    let [spare, busy, other] = [1, 1, 2].map(|host| fixture.open_path(host, Site::A));
+    let kind = ReservationKind::WriteExclusiveRegistrantsOnly;
+    fixture.reserve(busy, Register { new_key: 1 });
+    fixture.reserve(other, Register { new_key: 2 });
+    fixture.reserve(other, Acquire { key: 2, kind });
+    assert_eq!(fixture.put(busy), DONE);
+    let arrived = fixture.now;
+    fixture.wait(TICK);
+    fixture.reserve(other, Preempt { key: 2, victim: 1, kind, aborts: true });
+    fixture.reserve(spare, Register { new_key: 1 });
+    for _ in 0..3 {
+        fixture.start_since(busy, write_of(SECTOR), arrived);
+        fixture.send_payload(busy);
+    }
+    (fixture, busy)
+}
+
+#[test]
+fn an_abort_ends_the_writes_that_wait_for_admission_and_no_later_one() {
+    for version in [Version::OLDEST, Version::NEWEST] {
+        let (mut fixture, path) = write_what_has_waited_through_an_abort(version);
+        let last = fixture.answers.values().rev().take(3);
+        assert!(last.eq(&[Err(Fenced::Reserved.into()); 3]), "{:?}", fixture.answers);
+        assert_eq!(fixture.put(path), DONE);
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_gateway_that_renews_the_marks_of_waiting_writes_is_caught() {
+    crate::mutants::plant(Some(crate::mutants::Mutant::RenewWaitingMark));
+    let (fixture, _) = write_what_has_waited_through_an_abort(Version::NEWEST);
+    assert_eq!(fixture.answers.values().last().copied(), DONE);
+}
+
 #[test]
 fn an_idle_host_answers_a_roll_call_only_by_what_it_sends_afterwards() {
     for is_heard in [false, true] {
