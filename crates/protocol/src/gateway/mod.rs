@@ -238,7 +238,7 @@ impl Gateway {
                     self.hosts.answer_roll_call(now, grant)
                 }
                 Effect::Local(RouterOutput::Inquiry(path, since)) => {
-                    self.hosts.inquire(path, since)
+                    self.hosts.inquire(now, path, since)
                 }
                 Effect::Local(RouterOutput::Lapse(group, shard)) => {
                     self.hosts.note_lapse((group, shard))

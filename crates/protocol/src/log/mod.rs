@@ -835,12 +835,13 @@ impl Log {
         if new && !is_seated {
             return Err(Failure::NotSeated);
         }
-        let mut inquiries = Vec::new();
+        let (mut inquiries, mut may_cover) = (Vec::new(), true);
         if !new {
             history.verdict(origin).transpose()?;
         } else if let Err(failure) = fences
             .check_new_write(now.index, &write)
             .and_then(|()| fences.check_resend(now.index, version, &write, &mut inquiries))
+            .map(|it| may_cover = it)
         {
             // The host's own retry will land, so the gateway's repeat must not pass for that. Nor may it
             // land once a reservation or an inquiry has ended.
@@ -863,6 +864,9 @@ impl Log {
         history.note(origin);
         if !(new && fits) {
             return Ok(fits.then_some(Applied::Repeat(view, write)));
+        }
+        if !may_cover {
+            self.last_void = now.index;
         }
         fences.note_write(now.index, &write);
         fences.note_for_resends(now.index, version, &write, parts.as_deref());

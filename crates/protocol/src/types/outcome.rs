@@ -87,7 +87,7 @@ pub enum Failure {
     SiteHeld,
     #[error("the change of reservations names a key or a kind that it must not")]
     BadReservation,
-    /// It names the entry that first asked that path's gateway. The host is told `Bounced`.
+    /// It names the entry since which that path's gateway has been silent. The host is told `Bounced`.
     #[error("the host may have sent this before by another path")]
     Unsettled(Index),
     #[error("the gateway may not reach this volume")]

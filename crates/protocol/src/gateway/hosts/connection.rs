@@ -167,9 +167,9 @@ impl Connection {
         self.host.iter_mut().for_each(|it| it.begin_roll_call(now, shared, self.link));
     }
 
-    pub(super) fn inquire(&mut self, shared: &mut Shared, since: Index) {
+    pub(super) fn inquire(&mut self, now: Instant, shared: &mut Shared, since: Index) {
         let own = (self.link, self.token());
-        self.host.iter_mut().for_each(|it| it.inquire(shared, own, since));
+        self.host.iter_mut().for_each(|it| it.inquire(now, shared, own, since));
     }
 
     pub(super) fn end_write(

@@ -279,6 +279,10 @@ impl Hosts {
         }
         let peer_wait = result.is_ok().then_some(peer_wait);
         let finished = self.shared.running.finish(now, &mut self.shared.admission, tag, peer_wait);
+        // The manager may be out of reach, and only a log that has entries of version 21 answers so.
+        if let Err(Failure::Unsettled(_)) = result {
+            self.set_version(Version::FACTS);
+        }
         if result.is_ok() && !finished.may_succeed {
             result = Err(Failure::Bounced);
         }

@@ -94,9 +94,9 @@ impl Hosts {
     }
 
     /// Tells the log that a registered host still has this path after the entry `since`, if it shows that.
-    pub(in crate::gateway) fn inquire(&mut self, path: Grant, since: Index) {
+    pub(in crate::gateway) fn inquire(&mut self, now: Instant, path: Grant, since: Index) {
         if let Some(id) = self.host_path(path) {
-            self.connections[&id].inquire(&mut self.shared, since);
+            self.connections[&id].inquire(now, &mut self.shared, since);
         }
     }
 

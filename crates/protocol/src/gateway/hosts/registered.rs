@@ -26,6 +26,9 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// A host sends keep-alives twice in its time. With a longer one, a write that waited for the next would time out.
 const KEEP_ALIVE_MAX: Duration = Duration::from_secs(10);
 
+/// While the log asks about a path, it is told so often that the path is open.
+const WORD_PERIOD: Duration = Duration::from_millis(250);
+
 pub(super) struct HostPath {
     pub(super) attached: HostAttachment,
     pub(super) host_id: [u8; 16],
@@ -43,6 +46,8 @@ pub(super) struct HostPath {
     answers: Answers,
     /// The check that is to answer an inquiry, with the entry of that.
     inquiry: Option<(CheckId, Index)>,
+    /// When the log is next told that the path is open, if it asks. That is never if the host sends no keep-alives.
+    next_word: Option<Instant>,
 }
 
 /// Nothing waits for the log's answer, since each of these steps is taken again if it is still needed.
@@ -71,6 +76,7 @@ impl HostPath {
             roll_call,
             answers,
             inquiry,
+            next_word: (!keep_alive.is_zero()).then(Instant::default),
         }
     }
 
@@ -196,7 +202,17 @@ impl HostPath {
     }
 
     /// A host sends no write again by another path while it still has this one, unless it has been told to.
-    pub(super) fn inquire(&mut self, shared: &mut Shared, own: (Link, FencingToken), since: Index) {
+    pub(super) fn inquire(
+        &mut self,
+        now: Instant,
+        shared: &mut Shared,
+        own: (Link, FencingToken),
+        since: Index,
+    ) {
+        if let Some(next) = self.next_word.as_mut().filter(|it| **it <= now) {
+            *next = now + WORD_PERIOD;
+            tell(shared, own, AnswersStep::Open);
+        }
         if mutants::active(Mutant::AssumePathHeld) {
             tell(shared, own, AnswersStep::Held { since, answered: self.answered() });
         }

@@ -113,9 +113,11 @@ pub enum FenceChange {
 pub enum AnswersStep {
     /// The host will never get a success for these.
     Failed { withheld: Vec<u64> },
+    /// The path is open here, and its host's keep-alives will soon show that it has it too, or will end it.
+    Open,
     /// The host still had the path after the entry `since`, so it had sent none of those below `answered` again.
     Held { since: Index, answered: u64 },
-    /// The gateways that were asked up to this entry have had [`PATIENCE`] to say so.
+    /// The gateways that have been silent since this entry, or longer, have had their time.
     GiveUp { asked: Index },
     /// The host has been served for so long since this entry that it has sent its repeats.
     Resent { up_to: Index },

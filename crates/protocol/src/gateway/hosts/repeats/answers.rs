@@ -3,19 +3,22 @@
 //! The host reads a path's answers, and the requests for its payloads, in the order in which they are sent. So a
 //! payload shows that it has read the answers from before that was asked for.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::replies::{RESENT_AFTER, RESENT_AFTER_WRITES};
 use crate::gateway::Tag;
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{AnswersStep, PATIENCE, WITHHELD_MAX};
+use crate::types::fence::{AnswersStep, WITHHELD_MAX};
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::time::Instant;
 
-/// How finely the waits for other paths' gateways are timed.
-const WAIT_STEP: Duration = Duration::from_millis(250);
+/// A write is in doubt once it has been bounced for so long, with no word from the gateway that has been asked.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+/// The time between two bounces counts only up to this, since an outage may have lost the question.
+const GAP_MAX: Duration = Duration::from_millis(750);
 
 struct Running {
     serial: u64,
@@ -31,8 +34,8 @@ pub(in super::super) struct Answers {
     withheld: Vec<u64>,
     /// How many of them the log is being told.
     reported: usize,
-    /// When it first met an inquiry as new as each of these entries. The oldest comes first.
-    waits: VecDeque<(Index, Instant)>,
+    /// By the entries since which gateways have been silent: how long writes have been bounced, and when the last was.
+    waits: BTreeMap<Index, (Duration, Instant)>,
     /// When the host's present spell of service began, with the entry of that time and its writes since.
     spell: Option<(Instant, Index, u64)>,
 }
@@ -85,18 +88,16 @@ impl Answers {
         (self.running.iter().map(|it| it.tag).collect(), reports)
     }
 
-    /// A write has been bounced for the inquiry that began at the entry `asked`.
+    /// A write has been bounced for a gateway that has been silent since the entry `asked`.
     pub(in super::super) fn note_unsettled(
         &mut self,
         now: Instant,
         asked: Index,
     ) -> Option<AnswersStep> {
-        while self.waits.pop_front_if(|it| now.since(it.1) > 2 * PATIENCE).is_some() {}
-        let since = self.waits.iter().find(|it| it.0 >= asked).map(|it| it.1);
-        if since.is_none() && self.waits.back().is_none_or(|it| now.since(it.1) >= WAIT_STEP) {
-            self.waits.push_back((asked, now));
-        }
-        since.filter(|it| now.since(*it) >= PATIENCE).map(|_| AnswersStep::GiveUp { asked })
+        self.waits.retain(|it, (_, last)| *it == asked || now.since(*last) < 5 * SILENCE_MAX);
+        let (waited, last) = self.waits.entry(asked).or_insert((Duration::ZERO, now));
+        *waited += now.since(std::mem::replace(last, now)).min(GAP_MAX);
+        (*waited >= SILENCE_MAX).then_some(AnswersStep::GiveUp { asked })
     }
 
     /// A write has succeeded, and the log has got to the entry `heard`.

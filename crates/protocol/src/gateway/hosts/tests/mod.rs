@@ -116,7 +116,12 @@ impl Fixture {
     fn apply(&mut self, entry: Entry) -> Result<Outcome, Failure> {
         self.log.append(entry);
         match self.log.apply_next() {
-            Some(Applied::Refused(failure) | Applied::Inquiry(_, failure)) => Err(failure),
+            Some(Applied::Refused(failure)) => Err(failure),
+            Some(Applied::Inquiry(calls, failure)) => {
+                let since = self.log.committed().index;
+                calls.into_iter().for_each(|(_, path)| self.hosts.inquire(self.now, path, since));
+                Err(failure)
+            }
             Some(Applied::RollCall(calls, failure)) => {
                 calls
                     .into_iter()

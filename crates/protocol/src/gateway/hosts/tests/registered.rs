@@ -202,6 +202,78 @@ fn a_gateway_that_hides_a_failed_write_is_caught() {
     assert_ne!(rewrite_after_a_rival(true, false), REFUSED_ONCE);
 }
 
+/// A host has had its answer by one path, a rival has overwritten that, and the same bytes come by another.
+fn alike_by_another_path() -> (Fixture, [ConnectionId; 2]) {
+    let mut fixture = Fixture::new(Access::Shared);
+    let keep_alive = Duration::from_secs(30);
+    let [old, spare, rival] = [1, 1, 2].map(|it| fixture.open_path_with(it, Site::A, keep_alive));
+    for id in [old, rival] {
+        assert_eq!(fixture.put_until(id, PATIENCE), DONE);
+    }
+    (fixture, [old, spare])
+}
+
+impl Fixture {
+    /// Sends a write again while it is bounced, for so long at most.
+    fn put_until(&mut self, id: ConnectionId, span: Duration) -> Option<Result<(), Failure>> {
+        let end = self.now + span;
+        loop {
+            match self.put(id) {
+                BOUNCED if self.now < end => self.wait(TICK),
+                answer => return answer,
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_write_gets_no_error_however_rare_the_keep_alives_of_the_other_path_are() {
+    let (mut fixture, [old, spare]) = alike_by_another_path();
+    assert_eq!(fixture.put_until(spare, Duration::from_secs(30)), BOUNCED);
+    fixture.answer_check(old, true, 0);
+    assert_eq!(fixture.put(spare), DONE);
+}
+
+#[test]
+fn a_write_that_nobody_can_tell_from_a_repeat_has_its_one_error_within_three_seconds() {
+    let (mut fixture, [old, spare]) = alike_by_another_path();
+    fixture.tell(old, HostEvent::Gone { answered: false });
+    assert_eq!([(); 2].map(|()| fixture.put_until(spare, Duration::from_secs(3))), REFUSED_ONCE);
+}
+
+#[test]
+fn a_path_sends_nothing_of_version_21_before_it_is_in_force_and_then_goes_on() {
+    let mut fixture = Fixture::of_version(Version::TAGGED, Access::Shared);
+    let [path, closed] = [(); 2].map(|()| fixture.open_path(1, Site::A));
+    for id in [path, closed] {
+        fixture.start_write(id);
+        let (tag, request) = fixture.socket(id).fetched.take().unwrap();
+        fixture.tell(id, HostEvent::Sent(tag, request, Duration::ZERO));
+        let Command::Write(_, token) = fixture.sent[&tag] else { panic!("it is a write") };
+        assert!(matches!(token.authority, Authority::Host { .. }));
+        fixture.finish(tag, Err(Failure::Unavailable));
+    }
+    fixture.tell(closed, HostEvent::Gone { answered: false });
+    assert_eq!(fixture.put_until(path, PATIENCE), DONE);
+    assert!(!fixture.changes.iter().any(|it| matches!(it, FenceChange::Answers { .. })));
+
+    // The gateway hears of the version between a write's mark and its payload, and before the log.
+    fixture.start_write(path);
+    fixture.hosts.set_version(Version::FACTS);
+    assert_eq!(fixture.send_payload(path), DONE);
+    fixture.apply(Entry::Version(Version::FACTS)).unwrap();
+    assert_eq!(fixture.put(path), DONE);
+}
+
+#[test]
+fn a_repeat_is_refused_by_way_of_a_gateway_that_has_missed_the_finalising() {
+    let (mut fixture, _) = alike_by_another_path();
+    fixture.hosts = Hosts::new(1, Site::A, Default::default());
+    fixture.hosts.set_version(Version::TAGGED);
+    let path = fixture.open_path(1, Site::A);
+    assert_eq!([(); 2].map(|()| fixture.put_until(path, PATIENCE)), REFUSED_ONCE);
+}
+
 #[test]
 fn no_path_opens_before_an_upgrade_is_finalised() {
     let mut fixture = Fixture::of_version(Version::OLDEST, Access::Auto);

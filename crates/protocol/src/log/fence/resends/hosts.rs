@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::{ITEMS_MAX, Kept};
-use crate::types::extent::{Content, Extent, Piece, SECTOR};
+use crate::types::extent::{Content, Extent, Piece, SECTOR, VOLUME_SIZE_MAX};
 use crate::types::fence::AnswersStep;
 use crate::types::position::Index;
 use crate::types::validate::{PART_MAX, Validate, Validity, at_most, in_range, require};
@@ -36,9 +36,11 @@ pub(super) struct Sender {
 
 pub(super) enum Ruling {
     Passes,
+    /// It passes, but may have landed before.
+    MayRepeat,
     /// Its gateway has given up on it.
     Late,
-    /// The gateways of these paths must be asked. The entry is that which first asked.
+    /// The gateways of these paths must be asked. One of them has been silent since that entry.
     Unsettled(Index, BTreeSet<Index>),
     InDoubt,
 }
@@ -56,8 +58,11 @@ enum Print {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Answer {
     Due,
-    /// The write at this entry was alike it, and came by another path.
-    Asked(Index),
+    /// The write at the entry `first` was alike it, and came by another path. Its gateway has been silent since `last`.
+    Asked {
+        first: Index,
+        last: Index,
+    },
     /// Its gateway has not said in time.
     Unknown,
     /// Its gateway has said that the host will never get a success.
@@ -325,16 +330,19 @@ impl HostWrites {
         }
         self.take_all(by.path, before..read, |it| it.answer != Answer::Withheld);
         let (alike, mut is_in_doubt) = (self.alike(by, piece), is_outlined);
-        let (mut first_asked, mut asked) = (now, BTreeSet::new());
+        let (mut silent_since, mut asked) = (now, BTreeSet::new());
         for &spot in &alike {
             let part = self.part(spot);
             match part.answer {
                 _ if !part.is_overwritten => {}
                 // Nothing shows whether the host sends that write again, or has given it up.
                 Answer::Withheld | Answer::Unknown => is_in_doubt = true,
-                Answer::Due | Answer::Asked(_) => {
-                    let at = if let Answer::Asked(at) = part.answer { at } else { now };
-                    (part.answer, first_asked) = (Answer::Asked(at), first_asked.min(at));
+                Answer::Due => {
+                    part.answer = Answer::Asked { first: now, last: now };
+                    asked.insert(spot.path);
+                }
+                Answer::Asked { last, .. } => {
+                    silent_since = silent_since.min(last);
                     asked.insert(spot.path);
                 }
             }
@@ -347,7 +355,24 @@ impl HostWrites {
         } else if asked.is_empty() {
             Ruling::Passes
         } else {
-            Ruling::Unsettled(first_asked, asked)
+            Ruling::Unsettled(silent_since, asked)
+        }
+    }
+
+    /// For a write whose gateway has yet to hear of version 21. A bounce tells it, and the next attempt has a serial.
+    pub(super) fn judge_unnumbered(
+        &mut self,
+        now: Index,
+        (grant, path): (Index, Index),
+        piece: &Piece,
+    ) -> Ruling {
+        if self.paths.is_empty() || !piece.extent().fits(VOLUME_SIZE_MAX) {
+            return Ruling::Passes;
+        }
+        let alike = self.alike(Sender { grant, path, serial: 0, read: 0 }, piece);
+        match alike.into_iter().any(|it| self.part(it).is_overwritten) {
+            true => Ruling::Unsettled(now, BTreeSet::new()),
+            false => Ruling::Passes,
         }
     }
 
@@ -393,13 +418,20 @@ impl HostWrites {
                     parts.for_each(|(_, it)| it.answer = Answer::Withheld);
                 }
             }
+            AnswersStep::Open => {
+                for part in listed.parts.values_mut() {
+                    if let Answer::Asked { last, .. } = &mut part.answer {
+                        *last = now;
+                    }
+                }
+            }
             AnswersStep::Held { since, answered } => {
-                let is_settled = |it: &Part| matches!(it.answer, Answer::Asked(at) if at <= since);
+                let is_settled =
+                    |it: &Part| matches!(it.answer, Answer::Asked { first, .. } if first <= since);
                 self.take_all(path, 0..answered, is_settled);
             }
             AnswersStep::GiveUp { asked } => {
-                let is_meant =
-                    |it: &&mut Part| matches!(it.answer, Answer::Asked(at) if at <= asked);
+                let is_meant = |it: &&mut Part| matches!(it.answer, Answer::Asked { last, .. } if last <= asked);
                 self.parts_of(grant).filter(is_meant).for_each(|it| it.answer = Answer::Unknown);
             }
             AnswersStep::Resent { up_to } => {

@@ -8,6 +8,9 @@
 //! (`gateway/hosts/repeats.rs`). It is **in doubt** once its connection has been lost. Where too many
 //! are kept, some become an `outline`, which refuses more writes than they would, and never fewer.
 //!
+//! A repeat of a write that nobody has overwritten lands, which changes nothing. But another host may have read the
+//! first one before it issued a write of its own, so that write must not go beneath the repeat.
+//!
 //! The same rule holds for registered `hosts`, whose gateways can more often tell which of the two a write is.
 
 mod edits;
@@ -348,37 +351,44 @@ impl Resends {
         }
     }
 
-    /// Whether `write` may be a repeat of one that another writer has overwritten. That is said once:
+    /// Whether `write` may be a repeat. That it may be of one which another writer has overwritten is said once:
     /// what a host sends after it has had the error is a new write.
     ///
     /// Outlines count only while the volume `is_shared`, since nothing ends their doubt otherwise.
-    fn refuse_once(&mut self, now: Index, write: &Write, is_shared: bool) -> bool {
-        let Some((grant, path)) = grant_and_path(write.token) else { return false };
+    fn judge_granted(&mut self, now: Index, write: &Write, is_shared: bool) -> Ruling {
+        let Some((grant, path)) = grant_and_path(write.token) else { return Ruling::Passes };
         if is_shared {
             self.recall(now, Some(grant));
         } else if self.writers.is_empty() {
-            return false;
+            return Ruling::Passes;
         }
         let mut table = self.table();
-        let Some(writer) = table.writers.get(&grant) else { return false };
+        let Some(writer) = table.writers.get(&grant) else { return Ruling::Passes };
         let (doubt, kept) = (writer.seen_from(path), Kept::of(write, path, true));
-        let same = table.lookup.overwritten.get(&Key::new(grant, kept));
-        let is_outlined = |it: &Outline| is_shared && it.is_in(doubt) && it.has(kept.extent, true);
-        let is_refused = match same {
-            Some(entry) => doubt.covers(writer.writes[entry].path, *entry),
-            None => writer.outlines.iter().any(is_outlined),
+        let key = Key::new(grant, kept);
+        let is_in_doubt = |entry: &Index| doubt.covers(writer.writes[entry].path, *entry);
+        let is_outlined = |is_overwritten| {
+            let mut outlines = writer.outlines.iter().filter(|it| is_shared && it.is_in(doubt));
+            outlines.any(|it| it.has(kept.extent, is_overwritten))
         };
+        let is_refused = table.lookup.overwritten.get(&key).map_or(is_outlined(true), is_in_doubt);
+        let is_intact =
+            table.lookup.intact.get(&key).is_some_and(is_in_doubt) || is_outlined(false);
         if is_refused {
             table.put(grant, now, kept);
-        } else if writer.outlines.iter().any(is_outlined) {
+        } else if is_outlined(true) {
             // This is the retry. It lands on the other host's write, so no repeat can do that any more.
             table.change_outlines(grant, |all| all.iter_mut().for_each(|it| it.cut(kept.extent)));
         }
         self.keep_bounds(now);
-        is_refused
+        match (is_refused, is_intact) {
+            (true, _) => Ruling::InDoubt,
+            (false, true) => Ruling::MayRepeat,
+            (false, false) => Ruling::Passes,
+        }
     }
 
-    /// The same for a registered host's write.
+    /// The same for a registered host's write, which is never a cover.
     fn judge(&mut self, now: Index, by: Sender, write: &Write) -> Ruling {
         let extent = write.piece.extent();
         let mut outlines = self.writers.get(&by.grant).into_iter().flat_map(|it| &it.outlines);
@@ -488,38 +498,45 @@ impl Fences {
         is_sound.then_some(Sender { grant, path, serial, read })
     }
 
-    /// The last verdict on a write, as to whether its host may have sent it before. It adds to the `inquiries`
-    /// the paths whose gateways may know that.
+    /// The last verdict on a write, as to whether its host may have sent it before. One that passes may cover others,
+    /// unless this returns false. It adds to the `inquiries` the paths whose gateways may know more.
     pub(in crate::log) fn check_resend(
         &mut self,
         now: Index,
         version: Version,
         write: &Write,
         inquiries: &mut Vec<(GatewayId, Grant)>,
-    ) -> Result<(), Failure> {
-        let is_refused = match self.sender(write).map(|by| self.resends.judge(now, by, write)) {
-            None if version < Version::TAGGED => {
-                self.is_shared() && self.last_writes.refuse_once(write)
+    ) -> Result<bool, Failure> {
+        let ruling = match (self.sender(write), self.host_of(write.token)) {
+            (Some(by), _) => self.resends.judge(now, by, write),
+            _ if version < Version::TAGGED => {
+                let is_refused = self.is_shared() && self.last_writes.refuse_once(write);
+                if is_refused { Ruling::InDoubt } else { Ruling::Passes }
             }
-            None => self.resends.refuse_once(now, write, self.is_shared()),
-            Some(Ruling::Passes) => false,
+            (None, Some(own)) => self.resends.hosts.judge_unnumbered(now, own, &write.piece),
+            (None, None) => self.resends.judge_granted(now, write, self.is_shared()),
+        };
+        match ruling {
+            Ruling::Passes => Ok(true),
+            Ruling::MayRepeat => {
+                Ok(version < Version::FACTS || mutants::active(Mutant::CoverByRepeat))
+            }
+            Ruling::InDoubt if mutants::active(Mutant::ApplyResend) => Ok(true),
             // An earlier attempt that is still held up must not land after the error.
-            Some(Ruling::InDoubt) => {
+            Ruling::InDoubt => {
                 self.note_path(now, write);
-                true
+                Err(Failure::InDoubt)
             }
-            Some(Ruling::Late) => return Err(Failure::Late(now)),
-            Some(Ruling::Unsettled(asked, paths)) => {
+            Ruling::Late => Err(Failure::Late(now)),
+            Ruling::Unsettled(asked, paths) => {
                 let (volume, FencingToken { era, host, .. }) = (write.volume, write.token);
                 for gateway in self.table().gateways_of(host) {
                     let call = |&number| (gateway, Grant { volume, id: GrantId { era, number } });
                     inquiries.extend(paths.iter().map(call));
                 }
-                return Err(Failure::Unsettled(asked));
+                Err(Failure::Unsettled(asked))
             }
-        };
-        let is_refused = is_refused && !mutants::active(Mutant::ApplyResend);
-        if is_refused { Err(Failure::InDoubt) } else { Ok(()) }
+        }
     }
 
     /// Takes in a write that has passed, with the `parts` that it is to write if it leaves out sectors of later ones.
@@ -532,7 +549,7 @@ impl Fences {
     ) {
         let (sender, extent, is_overwritten) =
             (self.sender(write), write.piece.extent(), parts.is_some());
-        let by = grant_and_path(write.token).map(|it| it.0).or(sender.map(|it| it.grant));
+        let by = grant_and_path(write.token).or(self.host_of(write.token)).map(|it| it.0);
         if let Some(sender) = sender {
             self.resends.hosts.note(now, sender, &write.piece, is_overwritten);
             self.resends.keep_bounds_of_hosts(now);

@@ -1,6 +1,6 @@
 use super::*;
-use crate::log::Entry;
 use crate::log::fence::tests::{Shard, VOLUME, leave, local};
+use crate::log::{Entry, Place};
 use crate::types::extent::{Content, Piece, SECTOR};
 use crate::types::fence::{Access, FenceChange, GrantId};
 
@@ -128,6 +128,38 @@ fn each_of_two_unanswered_writes_of_one_sector_is_refused() {
     shard.overwrite(0);
     let token = shard.reopen(grant);
     assert_eq!([1, 2, 3].map(|value| shard.write(token, 0, value)), [IN_DOUBT, IN_DOUBT, Ok(())]);
+}
+
+/// The verdict on another host's write that is placed beneath the last entry.
+fn write_beneath(shard: &mut Shard, sector: u64) -> Result<(), Failure> {
+    let place = Some(Box::new(Place::Beneath { cover: shard.now(), kept: Vec::new() }));
+    let write = Write { place, ..shard.request(shard.anonymous(&local()), sector, 99) };
+    shard.commit(Entry::Write(write.into())).map(drop)
+}
+
+#[test]
+fn a_write_that_may_be_a_repeat_covers_nothing_from_version_21_on() {
+    for (version, expected) in
+        [(Version::TAGGED, Ok(())), (Version::FACTS, Err(Failure::Uncovered))]
+    {
+        let mut shard = Shard::without_fences();
+        shard.commit(Entry::Version(version)).unwrap();
+        shard.set_access(Access::Shared);
+        let (grant, token) = shard.start(&local());
+        (0..2).for_each(|sector| shard.write(token, sector, 1).unwrap());
+        let token = shard.reopen(grant);
+        for (sector, value, expected) in [(0, 1, expected), (1, 2, Ok(()))] {
+            shard.write(token, sector, value).unwrap();
+            assert_eq!(write_beneath(&mut shard, sector), expected, "{version} {sector}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_of_which_only_an_outline_is_left() {
+    let (mut shard, token) = behind_too_many();
+    shard.write(token, 2, 1).unwrap();
+    assert_eq!(write_beneath(&mut shard, 2), Err(Failure::Uncovered));
 }
 
 #[test]
