@@ -194,12 +194,17 @@ impl Hosts {
     /// have become shared unnoticed.
     fn settle(&mut self, now: Instant, id: ConnectionId) {
         assert!(self.shared.is_stopping, "a path is left although it may still write");
-        if let Some(connection) = self.connections.get_mut(&id)
-            && !std::mem::replace(&mut connection.has_left, true)
-        {
-            let (address, path) =
-                (connection.link.address, (connection.token(), connection.has_written()));
-            self.leave(now, address, path, true);
+        // The gateway's own connection for a guest shares its path, and has no host that could read a reply.
+        let others = self.sharing_path_with(id).into_iter();
+        let unwritten = Vec::from_iter(others.filter(|it| !self.connections[it].has_written()));
+        for id in unwritten.into_iter().chain([id]) {
+            if let Some(connection) = self.connections.get_mut(&id)
+                && !std::mem::replace(&mut connection.has_left, true)
+            {
+                let (address, path) =
+                    (connection.link.address, (connection.token(), connection.has_written()));
+                self.leave(now, address, path, true);
+            }
         }
     }
 

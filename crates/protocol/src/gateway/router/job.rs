@@ -55,8 +55,9 @@ struct Job {
 }
 
 impl Job {
+    /// The log refuses each part of a repeat once. So all must be sent, or the host's retry would be refused too.
     fn is_wanted(&self) -> bool {
-        !self.abandoned && !matches!(self.result, Some(Err(_)))
+        !self.abandoned && matches!(self.result, None | Some(Ok(_) | Err(Failure::InDoubt)))
     }
 }
 
@@ -206,7 +207,8 @@ impl Jobs {
         }
     }
 
-    /// Whether parts of the request should still be sent: it has neither failed nor been abandoned.
+    /// Whether parts of the request should still be sent: it has not been abandoned, and has failed at most
+    /// as a repeat.
     pub(super) fn is_wanted(&self, tag: Tag) -> bool {
         self.get(tag).is_some_and(Job::is_wanted)
     }
@@ -231,6 +233,7 @@ impl Jobs {
     pub(super) fn finish_part(&mut self, tag: Tag, result: Result<Outcome, Failure>) {
         let job = &mut self.open[series_of(tag)][&tag];
         let mut result = match (job.result.take(), result) {
+            (Some(Err(Failure::InDoubt)), Err(failure)) => Err(failure),
             (Some(Err(failure)), _) => Err(failure),
             (Some(Ok(Outcome::Read(mut pieces))), Ok(Outcome::Read(more))) => {
                 pieces.extend(more);
@@ -297,4 +300,20 @@ fn cut(extent: Extent, part: u64) -> impl Iterator<Item = Extent> {
         let offset = extent.offset.max(n * part);
         Extent { offset, len: extent.end().min((n + 1).saturating_mul(part)) - offset }
     })
+}
+
+#[test]
+fn every_part_of_a_repeat_is_sent_although_the_first_has_been_refused() {
+    for (failure, is_wanted) in [(Failure::InDoubt, true), (Failure::NoSpace, false)] {
+        let (mut jobs, tag) = (Jobs::default(), Tag(0));
+        let content = Content::Data(vec![1; 3 * BULK_PART as usize].into());
+        let write = Command::Write(Piece { offset: 0, content }, Default::default());
+        assert_eq!(jobs.start(tag, Slot::default(), write, Instant(0)).count(), 3);
+        jobs.finish_part(tag, Err(failure));
+        jobs.finish_part(tag, Ok(Outcome::Written));
+        assert_eq!(jobs.is_wanted(tag), is_wanted);
+        jobs.finish_part(tag, Ok(Outcome::Written));
+        let answer = jobs.take_answers().next();
+        assert!(matches!(answer, Some(RouterOutput::Done(_, Err(it), _)) if it == failure));
+    }
 }

@@ -81,12 +81,18 @@ fn on_path(
 }
 
 impl Hosts {
+    pub(super) fn sharing_path_with(&self, id: ConnectionId) -> Vec<ConnectionId> {
+        let path = self.connections.get(&id).and_then(Connection::path);
+        let all = path.into_iter().flat_map(|it| on_path(&self.shared, &self.connections, it));
+        all.filter(|it| *it != id).collect()
+    }
+
     /// Asks how many replies are unread on each of the path's connections. The last answer begins the round.
     pub(super) fn count_unread(&mut self, id: ConnectionId) {
-        let Some(path) = self.connections[&id].path() else { return };
-        let others =
-            on_path(&self.shared, &self.connections, path).into_iter().filter(|it| *it != id);
-        for other in others.chain([id]) {
+        if self.connections[&id].path().is_none() {
+            return;
+        }
+        for other in self.sharing_path_with(id).into_iter().chain([id]) {
             let of = self.connections[&other].replies.sent();
             self.shared.effects.push((other, HostEffect::CountUnread { of }));
         }

@@ -90,21 +90,21 @@ fn every_write_that_waits_for_those_of_other_connections_gets_its_turn() {
     }
 }
 
-/// The process has not been told that its volume is shared, or has a connection that only reads.
+/// The process has not been told that its volume is shared, or has a connection that no front end settles.
 #[test]
 fn an_orderly_stop_leaves_no_answered_write_in_doubt() {
     for access in [Access::Auto, Access::Shared] {
         let mut fixture = Fixture::new(access);
-        let mut all = vec![fixture.connect(NEW_PROCESS)];
-        assert_eq!(fixture.write(all[0]), DONE);
-        let identity = fixture.process_of(all[0]);
+        let id = fixture.connect(NEW_PROCESS);
+        assert_eq!(fixture.write(id), DONE);
+        let identity = fixture.process_of(id);
         match access {
-            Access::Shared => all.push(fixture.connect(identity.clone())),
+            Access::Shared => _ = fixture.connect(identity.clone()),
             _ => fixture.set_access(Access::Shared),
         }
-        assert_eq!(fixture.write(all[0]), DONE);
+        assert_eq!(fixture.write(id), DONE);
         fixture.hosts.stop();
-        all.into_iter().for_each(|id| fixture.tell(id, HostEvent::Settled));
+        fixture.tell(id, HostEvent::Settled);
         fixture.restart();
         for identity in [NEW_PROCESS, identity] {
             let id = fixture.connect(identity);
