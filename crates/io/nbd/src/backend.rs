@@ -178,6 +178,8 @@ pub struct Export<V> {
     /// Whether the backend itself stops the late writes of a client that has gone. If not, the server
     /// takes a write only from a client that it has just seen.
     pub fences_late_writes: bool,
+    /// Whether the caller may be a proxy, so that what it has read need not have reached the client. Over TCP any may.
+    pub may_be_relayed: bool,
     pub is_read_only: bool,
 }
 
@@ -189,6 +191,7 @@ impl<V> Export<V> {
             alias_of: None,
             allows_several_connections: true,
             fences_late_writes: false,
+            may_be_relayed: false,
             is_read_only: false,
         }
     }
@@ -199,6 +202,7 @@ impl<V> Export<V> {
             alias_of,
             allows_several_connections,
             fences_late_writes,
+            may_be_relayed,
             is_read_only,
             ..
         } = self;
@@ -208,6 +212,7 @@ impl<V> Export<V> {
             alias_of,
             allows_several_connections,
             fences_late_writes,
+            may_be_relayed,
             is_read_only,
         }
     }

@@ -30,7 +30,7 @@ pub use server::{Client, Limits, accept};
 pub use socket::Listener;
 pub use socket::send_promptly;
 pub use tls::Tls;
-pub use transmission::{Budgets, Key, Table, Ticket};
+pub use transmission::{Budgets, Key, Table, Ticket, UNSEEN_REPLIES};
 
 /// The minimum block size in bytes. Offsets and lengths must be multiples of it.
 pub const BLOCK_MIN: u32 = 512;

@@ -158,6 +158,9 @@ impl HostRequest {
     }
 }
 
+/// A driver that cannot see what a host has read says that at least so many replies are unread.
+pub const UNREAD_PRESUMED: u64 = 8192;
+
 /// What the driver says about one connection.
 #[derive(Debug)]
 pub enum HostEvent {
@@ -190,6 +193,7 @@ pub enum HostEvent {
     /// early. The shard's log has the last word on the others.
     Barred(Option<Failure>),
     /// Answers [`HostEffect::CountUnread`], with its `of`. The host has read all but `at_most` the last replies.
+    /// From [`UNREAD_PRESUMED`] on, that is only presumed.
     Unread { of: u64, at_most: u64 },
     /// The gateway is stopping, and the host has read the reply to every request that was begun.
     Settled,

@@ -23,7 +23,7 @@ use self::admission::Admission;
 use self::hosts::{Hosts, Need};
 pub use self::interface::{
     Accepted, CheckId, ConnectionId, Demand, Handshake, HostEffect, HostEvent, HostRequest,
-    Identity, Proof, Voucher,
+    Identity, Proof, UNREAD_PRESUMED, Voucher,
 };
 pub use self::lanes::{Commons, Owners};
 pub use self::router::{

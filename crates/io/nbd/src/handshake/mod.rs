@@ -29,6 +29,7 @@ pub(crate) struct Session {
     /// The volume's own name.
     pub(crate) name: String,
     pub(crate) fences_late_writes: bool,
+    pub(crate) may_be_relayed: bool,
     pub(crate) negotiated: Negotiated,
     pub(crate) bitmaps: Vec<u64>,
 }

@@ -246,9 +246,12 @@ impl<'a, B: Exports> Negotiation<'a, B> {
             structured: self.structured,
             contexts: Selected { allocation: has_allocation, bitmaps: bitmaps.len() as u8 },
         };
-        let Export { volume, alias_of, fences_late_writes, .. } = export;
+        let Export { volume, alias_of, fences_late_writes, may_be_relayed, .. } = export;
         let name = alias_of.unwrap_or_else(|| name.into());
-        Ending::Transmit(volume, Session { name, fences_late_writes, negotiated, bitmaps })
+        Ending::Transmit(
+            volume,
+            Session { name, fences_late_writes, may_be_relayed, negotiated, bitmaps },
+        )
     }
 }
 

@@ -146,6 +146,11 @@ impl<V> Connection<V> {
         }
     }
 
+    /// Whether the kernel shows what the client itself has read.
+    pub(super) fn is_direct(&self) -> bool {
+        !self.stream.socket.is_tcp() && !self.session.may_be_relayed
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         matches!(self.step, Step::Header)
             && self.shedding.is_none()
@@ -163,7 +168,7 @@ impl<V> Connection<V> {
         let has_closed_in_order = matches!(ending, Err(ConnectionError::Gone))
             && self.has_received
             && self.is_idle()
-            && !socket.is_tcp();
+            && self.is_direct();
         let is_answered = (ending.is_ok() || has_closed_in_order)
             && !(socket.has_failed() || socket.has_unacknowledged())
             && !self.outbox.has_last_write_failed();

@@ -33,6 +33,7 @@ mod turn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicIsize;
 
+pub use self::receipts::UNSEEN_REPLIES;
 use self::slow_buffer::SlowClientBuffer;
 pub(crate) use self::stream::Transport;
 pub use self::table::{Key, Table, Ticket};

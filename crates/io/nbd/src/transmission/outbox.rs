@@ -236,8 +236,8 @@ impl Outbox {
     }
 
     /// How many of the last replies the client may not have read.
-    pub(super) fn unread_replies(&self, stream: &Stream) -> u64 {
-        self.receipts.unread(stream, self.in_flight.requests - self.unanswered)
+    pub(super) fn unread_replies(&self, stream: &Stream, is_direct: bool) -> u64 {
+        self.receipts.unread(stream, is_direct, self.in_flight.requests - self.unanswered)
     }
 
     pub(super) fn fence(&self) -> Option<Failure> {

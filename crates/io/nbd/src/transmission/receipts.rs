@@ -5,9 +5,9 @@ use super::stream::Stream;
 /// The size of the shortest reply.
 const REPLY_MIN: u64 = 16;
 
-/// How many replies a client's machine is taken to hold unread, where nothing shows it. That many fill the
-/// receive buffer of 128 KiB that Linux starts with. See `docs/dev/limits.md`.
-const UNSEEN_MAX: u64 = 8192;
+/// How many replies a client's machine or a proxy is presumed to hold unread, where nothing shows it. That many fill
+/// the receive buffer of 128 KiB that Linux starts with.
+pub const UNSEEN_REPLIES: u64 = 8192;
 
 /// If a cookie has not come back after so many further replies, a newer one is watched.
 const WATCH_FOR: u64 = 512;
@@ -39,9 +39,9 @@ impl Receipts {
     }
 
     /// At most so many of the last replies are unread, of which `unsent` have yet to be written to `stream`.
-    pub(super) fn unread(&self, stream: &Stream, unsent: usize) -> u64 {
+    pub(super) fn unread(&self, stream: &Stream, is_direct: bool, unsent: usize) -> u64 {
         let by_socket = stream.socket.undelivered().map_or(u64::MAX, |bytes| {
-            let unseen = if stream.socket.is_tcp() { UNSEEN_MAX } else { 0 };
+            let unseen = if is_direct { 0 } else { UNSEEN_REPLIES };
             unsent as u64 + bytes.div_ceil(REPLY_MIN) + unseen
         });
         by_socket.min(self.posted - self.read)
@@ -69,12 +69,13 @@ mod tests {
         ours.write_all(&[0; 100 * REPLY_MIN as usize]).unwrap();
         let stream = Stream::new(Transport::Unix(ours.try_clone().unwrap().into()), None);
         let receipts = after(50_000);
-        assert!((103..1000).contains(&receipts.unread(&stream, 3)));
+        assert!((103..1000).contains(&receipts.unread(&stream, true, 3)));
         client.read_exact(&mut [0; 100 * REPLY_MIN as usize]).unwrap();
-        assert_eq!(receipts.unread(&stream, 3), 3);
+        assert_eq!(receipts.unread(&stream, true, 3), 3);
+        assert_eq!(receipts.unread(&stream, false, 0), UNSEEN_REPLIES);
         ours.write_all(&[0; REPLY_MIN as usize]).unwrap();
         drop(client);
-        assert_eq!(receipts.unread(&stream, 0), 50_000);
+        assert_eq!(receipts.unread(&stream, true, 0), 50_000);
     }
 
     #[test]
@@ -82,11 +83,11 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let ours = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let stream = Stream::new(Transport::Tcp(ours.into()), None);
-        assert_eq!(after(50_000).unread(&stream, 0), UNSEEN_MAX);
+        assert_eq!(after(50_000).unread(&stream, false, 0), UNSEEN_REPLIES);
         for (cookie, unread) in [(10, 10), (0, 9), (1 << 32, 9)] {
             let mut receipts = after(10);
             receipts.note_request(cookie);
-            assert_eq!(receipts.unread(&stream, 0), unread, "{cookie}");
+            assert_eq!(receipts.unread(&stream, false, 0), unread, "{cookie}");
         }
     }
 }

@@ -230,15 +230,15 @@ impl<V> Table<V> {
     }
 
     /// Whether the client has read every reply so far, and has no reason to send a write again. Only a
-    /// Unix socket can show that.
+    /// Unix socket with no proxy can show that.
     pub fn has_read_all_replies(&mut self, key: Key) -> bool {
         find(&mut self.places, key).is_some_and(|entry| {
             let Connection { outbox, stream, .. } = &entry.connection;
-            !(stream.socket.is_tcp()
-                || stream.socket.has_unacknowledged()
-                || stream.is_closed()
-                || outbox.has_unsent()
-                || outbox.has_last_write_failed())
+            entry.connection.is_direct()
+                && !(stream.socket.has_unacknowledged()
+                    || stream.is_closed()
+                    || outbox.has_unsent()
+                    || outbox.has_last_write_failed())
         })
     }
 
@@ -253,10 +253,11 @@ impl<V> Table<V> {
         }
     }
 
-    /// How many of the last replies that were queued the client may not have read.
+    /// How many of the last replies that were queued the client may not have read. A count of
+    /// [`UNSEEN_REPLIES`](crate::UNSEEN_REPLIES) or more may be too low.
     pub fn unread_replies(&mut self, key: Key) -> Option<u64> {
-        let Connection { outbox, stream, .. } = &find(&mut self.places, key)?.connection;
-        Some(outbox.unread_replies(stream))
+        let connection = &find(&mut self.places, key)?.connection;
+        Some(connection.outbox.unread_replies(&connection.stream, connection.is_direct()))
     }
 
     /// Writes a bounded batch of replies, and returns whether more are waiting.

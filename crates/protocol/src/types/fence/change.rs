@@ -131,6 +131,8 @@ pub enum RepliesStep {
     Read { up_to: Index, has_resent: bool },
     /// The path has lost one of its connections, so its writes so far are in doubt.
     Lost,
+    /// The same as `Read`, but nothing shows it, so the writes leave traces. Those up to the entry `expired` go.
+    Presumed { up_to: Index, has_resent: bool, expired: Index },
 }
 
 /// `Await` and `GiveUp` are a newcomer's, and are answered with a description. The others are a writer's.
@@ -197,7 +199,7 @@ impl FenceChange {
             FenceChange::Backlog { step, .. } => {
                 matches!(step, BacklogStep::Await { .. } | BacklogStep::GiveUp)
             }
-            FenceChange::Replies { step, .. } => matches!(step, RepliesStep::Read { .. }),
+            FenceChange::Replies { step, .. } => *step != RepliesStep::Lost,
             FenceChange::Answers { .. } => true,
             _ => self.applicant().is_some(),
         }

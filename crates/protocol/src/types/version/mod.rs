@@ -83,6 +83,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::TAGGED, "ResyncMessage", "LacksRoom"),
     (Version::FACTS, "FenceChange", "Answers"),
     (Version::FACTS, "Authority", "HostWrite"),
+    (Version::FACTS, "RepliesStep", "Presumed"),
     (Version::FACTS, "Failure", "Unsettled"),
     (Version::FACTS, "GroupMessage", "Inquiry"),
     (Version::FACTS, "GroupMessage", "Pass"),

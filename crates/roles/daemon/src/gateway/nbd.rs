@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time;
 use twinsite_nbd::{self as nbd, Budgets, Key, RequestInfo, Table, Ticket};
-use twinsite_protocol::gateway::{CheckId, ConnectionId, Demand, Proof};
+use twinsite_protocol::gateway::{CheckId, ConnectionId, Demand, Proof, UNREAD_PRESUMED};
 use twinsite_protocol::types::deadlines::ADMISSION_DEADLINE;
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::snapshot::Bitmaps;
@@ -14,6 +14,8 @@ use twinsite_protocol::util::tables::UnorderedMap;
 
 use super::backend::{Client, FrontEnd, Handle, Intake, Notice};
 use super::translate;
+
+const _: () = assert!(nbd::UNSEEN_REPLIES >= UNREAD_PRESUMED);
 
 pub(super) struct Nbd {
     table: Table<Export>,

@@ -24,7 +24,7 @@ use super::calls::{Call, Question};
 use super::connection::Connection;
 use super::shared::Shared;
 use super::{Hosts, Need};
-use crate::gateway::interface::{ConnectionId, HostEffect};
+use crate::gateway::interface::{ConnectionId, HostEffect, UNREAD_PRESUMED};
 use crate::gateway::router::RouterInput;
 use crate::gateway::{Tag, VolumeAddress};
 use crate::mutants::{self, Mutant};
@@ -102,6 +102,7 @@ impl Hosts {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let unread = if mutants::active(Mutant::ForgetUnread) { 0 } else { at_most };
         connection.replies.note_read(of.saturating_sub(unread));
+        connection.replies.is_presumed = unread >= UNREAD_PRESUMED;
         let (link, token, path) = (connection.link, connection.token(), connection.path());
         if !connection.replies.begin_round() || self.shared.losses.has(path) {
             return;
@@ -111,7 +112,13 @@ impl Hosts {
             on_path(&self.shared, &self.connections, path.expect("it has written with a grant"));
         let dates = all.iter().filter_map(|it| self.connections[it].replies.oldest_unread());
         let up_to = dates.fold(self.connections[&id].replies.date(), Ord::min);
-        let step = RepliesStep::Read { up_to, has_resent };
+        let is_presumed = all.iter().any(|it| self.connections[it].replies.is_presumed);
+        let step = if is_presumed && self.shared.in_force >= Version::FACTS {
+            let expired = self.connections[&id].replies.presume(now, up_to);
+            RepliesStep::Presumed { up_to, has_resent, expired }
+        } else {
+            RepliesStep::Read { up_to, has_resent }
+        };
         self.shared.ask(link, Question::Replies, FenceChange::Replies { token, step }.into());
     }
 

@@ -14,6 +14,10 @@ const ROUND_PARTS: u64 = 256;
 pub(super) const RESENT_AFTER: Duration = Duration::from_secs(120);
 pub(super) const RESENT_AFTER_WRITES: u64 = 1024;
 
+/// A write whose reply is only presumed to have been read leaves a trace for so long, which is timed in such steps.
+const TRACED_FOR: Duration = Duration::from_secs(120);
+const TRACE_STEP: Duration = Duration::from_secs(10);
+
 /// Beyond this, an earlier batch takes in the next.
 const BATCHES_MAX: usize = 256;
 
@@ -41,6 +45,10 @@ pub(in super::super) struct Replies {
     parts: u64,
     interval: u64,
     is_round_due: bool,
+    /// Whether `read` rests on no proof.
+    pub(super) is_presumed: bool,
+    /// When the replies up to each of these entries were presumed to have been read. The oldest comes first.
+    presumed: VecDeque<(Instant, Index)>,
 }
 
 impl Replies {
@@ -102,6 +110,15 @@ impl Replies {
     pub(super) fn note_read(&mut self, replies: u64) {
         self.read = self.read.max(replies.min(self.succeeded));
         while self.earlier.pop_front_if(|it| it.is_read(self.read)).is_some() {}
+    }
+
+    /// Returns the entry up to which the traces of writes may go.
+    pub(super) fn presume(&mut self, now: Instant, up_to: Index) -> Index {
+        if self.presumed.back().is_none_or(|it| now.since(it.0) >= TRACE_STEP) {
+            self.presumed.push_back((now, up_to));
+        }
+        let is_old = |it: &mut (Instant, Index)| now.since(it.0) >= TRACED_FOR;
+        std::iter::from_fn(|| self.presumed.pop_front_if(is_old)).last().map_or(Index(0), |it| it.1)
     }
 
     pub(super) fn note_loss(&mut self) {

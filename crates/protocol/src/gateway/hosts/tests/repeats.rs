@@ -2,6 +2,7 @@
 
 use super::grants::{DONE, NEW_PROCESS};
 use super::*;
+use crate::gateway::UNREAD_PRESUMED;
 
 fn write_at(sector: u64) -> HostRequest {
     let content = Content::Data(vec![7; SECTOR as usize].into());
@@ -164,6 +165,36 @@ fn a_repeat_is_noticed_however_many_replies_its_host_has_left_unread() {
         assert_eq!(fixture.request(all[0], write_at(sector)), DONE);
     }
     fixture.expect_repeat_to_be_noticed(all[0]);
+}
+
+/// The driver says of each of 20,000 writes what it says over TCP, with a `pause` after each thousand.
+fn behind_unseen_replies(pause: Duration) -> (Fixture, ConnectionId) {
+    let (mut fixture, all) = process_without_window(1);
+    fixture.socket(all[0]).unread = UNREAD_PRESUMED;
+    for sector in 0..20_000 {
+        assert_eq!(fixture.request(all[0], write_at(sector)), DONE);
+        if sector % 1000 == 0 {
+            fixture.wait(pause);
+        }
+    }
+    (fixture, all[0])
+}
+
+#[test]
+fn a_repeat_is_noticed_behind_more_unread_replies_than_the_driver_presumes() {
+    let (fixture, id) = behind_unseen_replies(Duration::ZERO);
+    fixture.expect_repeat_to_be_noticed(id);
+}
+
+#[test]
+fn the_traces_of_a_host_that_goes_on_writing_expire() {
+    let (mut fixture, id) = behind_unseen_replies(Duration::from_secs(30));
+    let identity = fixture.process_of(id);
+    fixture.restart();
+    for identity in [NEW_PROCESS, identity] {
+        let id = fixture.connect(identity);
+        assert_eq!(fixture.write(id), DONE);
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::hosts::{PATHS_MAX, PathParts};
 use super::version_19::edits::GrantEdit;
-use super::{ITEMS_MAX, Kept, Outline, Resends, SoleWrite, WRITERS_MAX, Writer};
+use super::{ITEMS_MAX, Kept, Outline, Resends, SoleWrite, Traces, WRITERS_MAX, Writer};
 use crate::log::Log;
 use crate::log::fence::Fences;
 use crate::types::ids::VolumeId;
@@ -32,6 +32,8 @@ struct ResendsEdit {
     /// The paths of registered hosts that differ.
     #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     hosts: Vec<(Index, Option<PathParts>)>,
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    traces: Traces,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,7 +53,7 @@ impl ResendsEdit {
             1 + it.removed.len() + it.changed.len() + ranges
         };
         let of_hosts = self.hosts.iter().map(|it| 1 + it.1.as_ref().map_or(0, PathParts::items));
-        self.writers.iter().map(items).chain(of_hosts).sum()
+        self.writers.iter().map(items).chain(of_hosts).sum::<usize>() + self.traces.items()
     }
 }
 
@@ -65,7 +67,8 @@ impl LastWritesEdit {
 impl Validate for LastWritesEdit {
     fn validate(&self) -> Validity {
         GrantEdit::validate_all(&self.grants)?;
-        at_most(self.resends.items(), 2 * (WRITERS_MAX + PATHS_MAX) + 4 * ITEMS_MAX)?;
+        at_most(self.resends.items(), 2 * (WRITERS_MAX + PATHS_MAX) + 7 * ITEMS_MAX)?;
+        self.resends.traces.validate()?;
         in_range(self.resends.writers.iter().flat_map(|it| &it.changed).map(|it| it.1.extent))
     }
 }
@@ -91,7 +94,8 @@ impl Resends {
             })
         });
         let (writers, hosts) = (writers.collect(), self.hosts.edits_to(&new.hosts));
-        ResendsEdit { writers, dropped: new.dropped, sole_write: new.sole_write, hosts }
+        let traces = self.traces.edit_to(&new.traces);
+        ResendsEdit { writers, dropped: new.dropped, sole_write: new.sole_write, hosts, traces }
     }
 
     /// Only a faulty source's edits can exceed the bounds, and they leave nothing.
@@ -105,6 +109,7 @@ impl Resends {
         }
         self.writers.retain(|_, it| it.items() > 0);
         self.hosts.edit(&edit.hosts);
+        self.traces.edit(&edit.traces);
         (self.dropped, self.sole_write, self.lookup) = (edit.dropped, edit.sole_write, None);
         if self.validate().is_err() {
             *self = Resends::default();

@@ -7,6 +7,7 @@
 //! A grant's write to a shared volume is kept until its gateway says that the host has read the reply
 //! (`gateway/hosts/repeats.rs`). It is **in doubt** once its connection has been lost. Where too many
 //! are kept, some become an `outline`, which refuses more writes than they would, and never fewer.
+//! Where the gateway can only presume that a reply has been read, the write leaves one of the `traces`.
 //!
 //! A repeat of a write that nobody has overwritten lands, which changes nothing. But another host may have read the
 //! first one before it issued a write of its own, so that write must not go beneath the repeat.
@@ -18,6 +19,7 @@ mod hosts;
 mod outline;
 #[cfg(test)]
 mod tests;
+mod traces;
 mod version_19;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use self::edits::LastWritesEdit;
 use self::hosts::{HostWrites, Ruling, Sender};
 use self::outline::Outline;
+use self::traces::Traces;
 pub(super) use self::version_19::LastWrites;
 use super::{Fences, Now};
 use crate::log::Write;
@@ -121,6 +124,8 @@ pub(super) struct Resends {
     /// Of registered hosts, `writers` has only outlines.
     #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     hosts: HostWrites,
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    traces: Traces,
     /// It follows from `writers`, and is made when it is first needed.
     #[serde(skip)]
     lookup: Option<Box<Lookup>>,
@@ -129,15 +134,17 @@ pub(super) struct Resends {
 /// Each checkpoint clones a lane's logs on that lane's thread, and has no use for the lookup.
 impl Clone for Resends {
     fn clone(&self) -> Resends {
-        Resends { writers: self.writers.clone(), hosts: self.hosts.clone(), lookup: None, ..*self }
+        let (writers, hosts, traces) =
+            (self.writers.clone(), self.hosts.clone(), self.traces.clone());
+        Resends { writers, hosts, traces, lookup: None, ..*self }
     }
 }
 
 impl PartialEq for Resends {
     fn eq(&self, other: &Resends) -> bool {
-        let Resends { writers, dropped, sole_write, hosts, lookup: _ } = self;
-        (writers, dropped, sole_write, hosts)
-            == (&other.writers, &other.dropped, &other.sole_write, &other.hosts)
+        let Resends { writers, dropped, sole_write, hosts, traces, lookup: _ } = self;
+        (writers, dropped, sole_write, hosts, traces)
+            == (&other.writers, &other.dropped, &other.sole_write, &other.hosts, &other.traces)
     }
 }
 
@@ -362,18 +369,22 @@ impl Resends {
         } else if self.writers.is_empty() {
             return Ruling::Passes;
         }
-        let mut table = self.table();
-        let Some(writer) = table.writers.get(&grant) else { return Ruling::Passes };
-        let (doubt, kept) = (writer.seen_from(path), Kept::of(write, path, true));
-        let key = Key::new(grant, kept);
+        let kept = Kept::of(write, path, true);
+        let traced = self.traces.take((grant, path), kept);
+        let (mut table, none) = (self.table(), Writer::default());
+        let writer = table.writers.get(&grant).unwrap_or(&none);
+        let (doubt, key) = (writer.seen_from(path), Key::new(grant, kept));
         let is_in_doubt = |entry: &Index| doubt.covers(writer.writes[entry].path, *entry);
         let is_outlined = |is_overwritten| {
             let mut outlines = writer.outlines.iter().filter(|it| is_shared && it.is_in(doubt));
             outlines.any(|it| it.has(kept.extent, is_overwritten))
         };
-        let is_refused = table.lookup.overwritten.get(&key).map_or(is_outlined(true), is_in_doubt);
-        let is_intact =
-            table.lookup.intact.get(&key).is_some_and(is_in_doubt) || is_outlined(false);
+        let intact = table.lookup.intact.get(&key);
+        let is_refused = match table.lookup.overwritten.get(&key) {
+            Some(entry) => is_in_doubt(entry),
+            None => is_outlined(true) || traced == Some(true) && intact.is_none(),
+        };
+        let is_intact = intact.is_some_and(is_in_doubt) || is_outlined(false) || traced.is_some();
         if is_refused {
             table.put(grant, now, kept);
         } else if is_outlined(true) {
@@ -450,18 +461,41 @@ impl Resends {
         }
     }
 
-    /// Forgets the writes of a path up to the entry `last`, unless they are in doubt. Those from the entry
-    /// `spared` on stay too.
-    fn forget(&mut self, (grant, path): (Index, Index), last: Index, spared: Option<Index>) {
+    /// Forgets the writes of a path up to the entry `last`, unless they are in doubt, and gives each to `leave`. Those
+    /// from the entry `spared` on stay too.
+    fn forget(
+        &mut self,
+        (grant, path): (Index, Index),
+        last: Index,
+        spared: Option<Index>,
+        mut leave: impl FnMut(Index, Kept),
+    ) {
         let Some(doubt) = self.writers.get(&grant).map(|it| it.seen_from(path)) else { return };
         let is_read = |by, entry| by == path && !doubt.covers(by, entry);
         let mut table = self.table();
         table.remove(grant, last, |entry, it| {
-            is_read(it.path, entry) && spared.is_none_or(|spared| entry < spared)
+            let is_meant = is_read(it.path, entry) && spared.is_none_or(|spared| entry < spared);
+            if is_meant {
+                leave(entry, it);
+            }
+            is_meant
         });
         table.change_outlines(grant, |all| {
             all.retain(|it| !(is_read(it.path, it.first) && it.last <= last));
         });
+    }
+
+    fn take_round(
+        &mut self,
+        own @ (grant, _): (Index, Index),
+        up_to: Index,
+        has_resent: bool,
+        leave: impl FnMut(Index, Kept),
+    ) {
+        if has_resent {
+            self.end_doubt(own, up_to);
+        }
+        self.forget(own, up_to, Some(self.start_of_last_requests(grant)), leave);
     }
 
     /// Where a grant's last requests begin. What has read their replies may have been a proxy.
@@ -471,12 +505,13 @@ impl Resends {
         first.map_or(Index(0), |(entry, _)| *entry)
     }
 
-    /// Drops the outlines that are in doubt, since they refuse new writes too. A write that is kept refuses
+    /// Drops the outlines and traces that are in doubt, since they refuse new writes too. A write that is kept refuses
     /// only its own bytes, so it stays however late its repeat may come.
     fn end_doubt(&mut self, (grant, path): (Index, Index), since: Index) {
         let Some(doubt) = self.writers.get(&grant).map(|it| it.seen_from(path)) else { return };
         if doubt.lost_at <= since {
             self.table().change_outlines(grant, |all| all.retain(|it| !it.is_over(doubt, since)));
+            self.traces.end_doubt((grant, path), since);
         }
     }
 }
@@ -556,6 +591,7 @@ impl Fences {
         }
         for part in parts.unwrap_or(&[extent]) {
             self.resends.hosts.overwrite(*part, by);
+            self.resends.traces.overwrite((part.offset, part.end()), by);
         }
         match (version < Version::TAGGED, self.is_shared()) {
             (true, true) => self.last_writes.note(write, is_overwritten),
@@ -603,7 +639,8 @@ impl Fences {
         let Some((grant, path)) = grant_and_path(token) else { return };
         self.last_writes.forget(path);
         self.resends.sole_write.take_if(|it| (it.grant, it.path) == (grant, path));
-        self.resends.forget((grant, path), now, None);
+        self.resends.forget((grant, path), now, None, |_, _| {});
+        self.resends.traces.forget((grant, path), now);
     }
 
     pub(super) fn step_replies(
@@ -622,12 +659,17 @@ impl Fences {
         let resends = &mut self.resends;
         match step {
             RepliesStep::Read { up_to, has_resent } => {
-                if has_resent {
-                    resends.end_doubt(own, up_to);
-                }
-                resends.forget(own, up_to, Some(resends.start_of_last_requests(grant)));
+                resends.take_round(own, up_to, has_resent, |_, _| {});
+                resends.traces.forget(own, up_to);
+            }
+            RepliesStep::Presumed { up_to, has_resent, expired } => {
+                let mut writes = Vec::new();
+                resends.take_round(own, up_to, has_resent, |entry, it| writes.push((entry, it)));
+                resends.traces.forget(own, expired);
+                resends.traces.add(own, &writes);
             }
             RepliesStep::Lost => {
+                resends.traces.note_loss(grant);
                 let sole_write = resends.sole_write.as_mut().filter(|it| it.grant == grant);
                 sole_write.into_iter().for_each(|it| it.lost_at = now.index);
                 resends.writers.entry(grant).and_modify(|it| it.lost_at = now.index);
@@ -656,7 +698,9 @@ impl Validate for Writer {
 
 impl Validate for Resends {
     fn validate(&self) -> Validity {
-        at_most(self.writers.len(), WRITERS_MAX).and(self.hosts.validate())?;
+        at_most(self.writers.len(), WRITERS_MAX)
+            .and(self.hosts.validate())
+            .and(self.traces.validate())?;
         at_most(self.writers.values().map(Writer::items).sum(), ITEMS_MAX)?;
         self.writers.iter().try_for_each(|(grant, it)| grant.validate().and(it.validate()))
     }

@@ -1,6 +1,6 @@
 use super::*;
 use crate::log::fence::tests::{Shard, VOLUME, leave, local};
-use crate::log::{Entry, Place};
+use crate::log::{Entry, Log, Place};
 use crate::types::extent::{Content, Piece, SECTOR};
 use crate::types::fence::{Access, FenceChange, GrantId};
 
@@ -160,6 +160,30 @@ fn nor_does_one_of_which_only_an_outline_is_left() {
     let (mut shard, token) = behind_too_many();
     shard.write(token, 2, 1).unwrap();
     assert_eq!(write_beneath(&mut shard, 2), Err(Failure::Uncovered));
+}
+
+#[test]
+fn a_write_that_has_left_only_a_trace_refuses_its_own_bytes_once_whichever_copy_judges_them() {
+    let mut shard = Shard::new(Access::Shared);
+    let (grant, token) = shard.start(&local());
+    let mut passed = Log::default();
+    for round in 0..3 {
+        (0..3000).for_each(|it| shard.write(token, 3000 * round + it, 1).unwrap());
+        let step =
+            RepliesStep::Presumed { up_to: shard.now(), has_resent: false, expired: Index(0) };
+        shard.change(FenceChange::Replies { token, step }).unwrap();
+        let edits = shard.log.last_writes_beyond(&passed);
+        edits.iter().for_each(|it| it.validate().unwrap());
+        passed.edit_last_writes(&edits);
+    }
+    shard.log.take_last_writes_from(passed);
+    (0..2).for_each(|sector| shard.overwrite(sector));
+    let token = shard.reopen(grant);
+    assert_eq!([(); 2].map(|()| shard.write(token, 0, 1)), [IN_DOUBT, Ok(())]);
+    assert_eq!([shard.write(token, 1, 2), shard.write(token, 5000, 1)], [Ok(()); 2]);
+    assert_eq!(write_beneath(&mut shard, 5000), Err(Failure::Uncovered));
+    shard.read_all(token, true);
+    assert_eq!(shard.resends().traces, Traces::default());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use tokio::task::spawn_blocking;
 use twinsite_api::{BadExportName, ExportName, Name};
 use twinsite_nbd::{Caller, Export, Origin, Refusal, Terms};
 use twinsite_protocol::gateway::{Accepted, Identity};
@@ -10,7 +11,7 @@ use twinsite_protocol::types::outcome::Failure;
 
 use super::Reception;
 use crate::gateway::backend::{Berth, Purpose, Target};
-use crate::gateway::records::{Key, Standing};
+use crate::gateway::records::{Emulator, Key, Standing};
 use crate::gateway::translate;
 
 const HIDDEN: &str = "the gateway cannot see the calling process in /proc; run the gateway in the \
@@ -101,8 +102,15 @@ impl Reception {
             (None, Origin::Tcp(_) | Origin::Stream) => {
                 return self.open_anonymously(&name, target).await;
             }
+        }?;
+        // A process is the owner of its own grant, but anybody may show a claimed one for its owner.
+        let may_be_relayed = match caller.origin {
+            Origin::Unix(Some(it)) => {
+                !spawn_blocking(move || Emulator::is_qemu(it)).await.unwrap_or_default()
+            }
+            _ => true,
         };
-        Ok(export(&name, connected?))
+        Ok(Export { may_be_relayed, ..export(&name, connected) })
     }
 
     async fn open_anonymously(
@@ -219,6 +227,7 @@ fn export(name: &ExportName, (volume, accepted): (Berth, Accepted)) -> Export<Be
         allows_several_connections: name.grant.is_none(),
         // The log does not order a late write of one seat against the writes of another.
         fences_late_writes: name.grant.is_some() && name.seat.is_none(),
+        may_be_relayed: false,
         is_read_only: false,
     }
 }

@@ -29,6 +29,11 @@ impl Emulator {
         process.arguments().is_ok_and(|it| reads_early(&it))
     }
 
+    /// Whether a process is one of QEMU's programs, which speak NBD for themselves. It may block.
+    pub(in crate::gateway) fn is_qemu(process: Process) -> bool {
+        process.arguments().is_ok_and(|it| it.first().is_some_and(|it| is_qemu(it)))
+    }
+
     /// All that run on this machine. It blocks.
     pub(super) fn all() -> io::Result<Vec<(Process, Emulator)>> {
         let emulator = |entry: io::Result<fs::DirEntry>| {
@@ -38,6 +43,10 @@ impl Emulator {
         };
         Ok(fs::read_dir("/proc")?.filter_map(emulator).collect())
     }
+}
+
+fn is_qemu(program: &str) -> bool {
+    program.rsplit('/').next().is_some_and(|it| it == "kvm" || it.starts_with("qemu-"))
 }
 
 fn reads_early(arguments: &[String]) -> bool {
@@ -53,6 +62,12 @@ fn reads_early(arguments: &[String]) -> bool {
 fn name_of_guest(options: &str) -> Option<String> {
     let options = options.strip_prefix("guest=")?.replace(",,", "\0");
     Some(options.split(',').next()?.replace('\0', ","))
+}
+
+#[test]
+fn qemu_is_known_by_the_name_of_its_program() {
+    let programs = ["qemu-io", "/usr/libexec/qemu-kvm", "/usr/bin/kvm", "/opt/qemu-9/socat"];
+    assert_eq!(programs.map(is_qemu), [true, true, true, false]);
 }
 
 #[test]
