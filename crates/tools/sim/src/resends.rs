@@ -1,8 +1,11 @@
 //! Hosts with grants that write one shared volume, leave replies unread, lose their connections, and send
 //! the unanswered writes again.
 //!
-//! The seeds with a referee cannot do that, since they tell writes apart by their bytes. `paths` has registered hosts.
+//! The seeds with a referee cannot do that, since they tell writes apart by their bytes. `paths` and `aborts` have registered hosts, and
+//! `crossings` the repeats that meet another host's write on the link.
 
+mod aborts;
+mod crossings;
 mod paths;
 
 use std::collections::VecDeque;

@@ -57,3 +57,22 @@ fn a_repeat_is_refused_on_another_connection_of_its_process() {
     other.write(0, &noise(9999, BLOCK)).unwrap();
     expect_only_the_repeat_to_fail(survivor, &mut other);
 }
+
+/// A claimed name on the Unix socket may be a proxy's, which has read the reply and has not passed it on.
+#[test]
+fn a_repeat_is_refused_although_a_proxy_has_read_its_reply() {
+    for is_restarted in [true, false] {
+        let (lab, host, mut other) = two_hosts(Way::Grant);
+        let mut proxy = Host::with_arguments(&lab, "a", "");
+        proxy.export = host.export;
+        let mut lost = proxy.connect();
+        lost.write(0, &noise(0, BLOCK)).unwrap();
+        if is_restarted {
+            lab.control("stop a-gateway-0").succeeds();
+            lab.control("start a-gateway-0").succeeds();
+        }
+        drop(lost);
+        other.write(0, &noise(9999, BLOCK)).unwrap();
+        expect_only_the_repeat_to_fail(proxy.connect(), &mut other);
+    }
+}
