@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use super::{Tag, VolumeAddress};
 use crate::types::extent::{Extent, Piece, SECTOR};
 use crate::types::fence::{
-    Attachment, ClaimTerms, Ending, Grant, GrantId, GuestId, HostAttachment, ProcessRecord,
-    Profile, ReservationChange, Role,
+    Attachment, ClaimTerms, Ending, FencingToken, Grant, GrantId, GuestId, HostAttachment,
+    ProcessRecord, Profile, ReservationChange, Role,
 };
 use crate::types::ids::{VolumeId, newtype};
 use crate::types::outcome::{Failure, Outcome};
@@ -158,6 +158,11 @@ impl HostRequest {
     }
 }
 
+/// A registered host's last paths by one socket, the newest first. Each has its token, and how many of its writes had
+/// been answered. A host that still has that socket has sent none of those again.
+#[derive(Clone, Debug, Default)]
+pub struct FormerPaths(pub(super) Vec<(FencingToken, u64)>);
+
 /// A driver that cannot see what a host has read says that at least so many replies are unread.
 pub const UNREAD_PRESUMED: u64 = 8192;
 
@@ -168,6 +173,8 @@ pub enum HostEvent {
     Connected(Box<Handshake>),
     /// It has been accepted for a snapshot's image of this volume, whose limits apply to it.
     ReadsSnapshotOf(VolumeId),
+    /// The driver has opened it in place of [these](super::Gateway::paths_of), and the host has noticed nothing.
+    Follows(FormerPaths),
     /// The next request has begun to arrive. [`HostEffect::Admitted`] follows, unless
     /// [`Gateway::is_admitted`](super::Gateway::is_admitted) holds at once. The host has been checked
     /// `checks` times since its last reply.

@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 use self::admission::Admission;
 use self::hosts::{Hosts, Need};
 pub use self::interface::{
-    Accepted, CheckId, ConnectionId, Demand, Handshake, HostEffect, HostEvent, HostRequest,
-    Identity, Proof, UNREAD_PRESUMED, Voucher,
+    Accepted, CheckId, ConnectionId, Demand, FormerPaths, Handshake, HostEffect, HostEvent,
+    HostRequest, Identity, Proof, UNREAD_PRESUMED, Voucher,
 };
 pub use self::lanes::{Commons, Owners};
 pub use self::router::{
@@ -174,6 +174,11 @@ impl Gateway {
     /// Whether the connection's announced request may be sent.
     pub fn is_admitted(&self, connection: ConnectionId) -> bool {
         self.hosts.is_admitted(connection)
+    }
+
+    /// What a registered host's connection leaves to one that [follows](HostEvent::Follows) it.
+    pub fn paths_of(&self, id: ConnectionId) -> FormerPaths {
+        self.hosts.paths_of(id)
     }
 
     /// Whether a request that has not been sent should fail now, so that its host is answered in time.

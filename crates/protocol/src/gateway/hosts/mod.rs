@@ -38,7 +38,7 @@ use self::paths::Turn;
 use self::presence::StandIn;
 use self::shared::Shared;
 use super::admission::{Admission, Permit};
-use super::interface::{ConnectionId, Demand, HostEffect, HostEvent};
+use super::interface::{ConnectionId, Demand, FormerPaths, HostEffect, HostEvent};
 use super::router::{Cover, RouterInput};
 use super::{Tag, VolumeAddress};
 use crate::mutants::{self, Mutant};
@@ -94,6 +94,9 @@ impl Hosts {
             HostEvent::Connected(handshake) => self.connect(now, id, *handshake),
             HostEvent::ReadsSnapshotOf(volume) => self.update(now, id, |it, shared| {
                 shared.admission.open_image(it.link.address.volume, volume);
+            }),
+            HostEvent::Follows(paths) => self.update(now, id, |it, _| {
+                it.host.as_mut().expect("only a registered host has paths").former = paths;
             }),
             HostEvent::Announced { demand, checks } => {
                 if demand.writes && !self.connections[&id].has_written() {
@@ -410,6 +413,11 @@ impl Hosts {
 
     pub(super) fn is_admitted(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(Connection::is_admitted)
+    }
+
+    pub(super) fn paths_of(&self, id: ConnectionId) -> FormerPaths {
+        let paths = |it: &Connection| Some(it.host.as_ref()?.paths(it.token()));
+        self.connections.get(&id).and_then(paths).unwrap_or_default()
     }
 
     pub(super) fn is_overdue(&self, now: Instant, id: ConnectionId, demand: Demand) -> bool {

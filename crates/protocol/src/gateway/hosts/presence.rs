@@ -95,7 +95,10 @@ impl Hosts {
 
     /// Tells the log that a registered host still has this path after the entry `since`, if it shows that.
     pub(in crate::gateway) fn inquire(&mut self, now: Instant, path: Grant, since: Index) {
-        if let Some(id) = self.host_path(path) {
+        let is_meant =
+            |it: &(FencingToken, u64)| (it.0.era, it.0.path()) == (path.id.era, path.id.number);
+        let open = self.shared.volumes.get(&path.volume).into_iter().flat_map(|it| &it.connections);
+        if let Some(id) = open.copied().find(|it| self.paths_of(*it).0.iter().any(is_meant)) {
             self.connections[&id].inquire(now, &mut self.shared, since);
         }
     }

@@ -10,7 +10,7 @@ use super::calls::{Call, Question};
 use super::repeats::Answers;
 use super::shared::{Link, Shared};
 use crate::gateway::Tag;
-use crate::gateway::interface::{CheckId, Demand, HostEffect, HostRequest, Proof};
+use crate::gateway::interface::{CheckId, Demand, FormerPaths, HostEffect, HostRequest, Proof};
 use crate::gateway::router::Command;
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{AnswersStep, Authority, FenceChange, FencingToken, HostAttachment};
@@ -29,6 +29,9 @@ const KEEP_ALIVE_MAX: Duration = Duration::from_secs(10);
 /// While the log asks about a path, it is told so often that the path is open.
 const WORD_PERIOD: Duration = Duration::from_millis(250);
 
+/// For how many paths of one socket the gateway answers.
+const PATHS_MAX: usize = 8;
+
 pub(super) struct HostPath {
     pub(super) attached: HostAttachment,
     pub(super) host_id: [u8; 16],
@@ -44,6 +47,7 @@ pub(super) struct HostPath {
     /// The check that is to answer a roll call.
     roll_call: Option<CheckId>,
     answers: Answers,
+    pub(super) former: FormerPaths,
     /// The check that is to answer an inquiry, with the entry of that.
     inquiry: Option<(CheckId, Index)>,
     /// When the log is next told that the path is open, if it asks. That is never if the host sends no keep-alives.
@@ -75,6 +79,7 @@ impl HostPath {
             last_used,
             roll_call,
             answers,
+            former: FormerPaths::default(),
             inquiry,
             next_word: (!keep_alive.is_zero()).then(Instant::default),
         }
@@ -201,6 +206,12 @@ impl HostPath {
         }
     }
 
+    /// This path and those that it has followed, but for those that have written nothing.
+    pub(super) fn paths(&self, token: FencingToken) -> FormerPaths {
+        let own = self.answers.has_begun().then_some((token, self.answered()));
+        FormerPaths(own.into_iter().chain(self.former.0.iter().copied()).take(PATHS_MAX).collect())
+    }
+
     /// A host sends no write again by another path while it still has this one, unless it has been told to.
     pub(super) fn inquire(
         &mut self,
@@ -211,7 +222,9 @@ impl HostPath {
     ) {
         if let Some(next) = self.next_word.as_mut().filter(|it| **it <= now) {
             *next = now + WORD_PERIOD;
-            tell(shared, own, AnswersStep::Open);
+            for (token, _) in self.paths(own.1).0 {
+                tell(shared, (own.0, token), AnswersStep::Open);
+            }
         }
         if mutants::active(Mutant::AssumePathHeld) {
             tell(shared, own, AnswersStep::Held { since, answered: self.answered() });
@@ -227,7 +240,9 @@ impl HostPath {
         is_there: bool,
     ) {
         if let Some((_, since)) = self.inquiry.take_if(|it| it.0 == check).filter(|_| is_there) {
-            tell(shared, own, AnswersStep::Held { since, answered: self.answered() });
+            for (token, answered) in self.paths(own.1).0 {
+                tell(shared, (own.0, token), AnswersStep::Held { since, answered });
+            }
         }
     }
 

@@ -47,6 +47,10 @@ impl Answers {
         self.withheld.iter().copied().fold(oldest, Ord::min)
     }
 
+    pub(in super::super) fn has_begun(&self) -> bool {
+        self.next > 0
+    }
+
     /// Returns its serial.
     pub(in super::super) fn begin(&mut self, tag: Tag) -> u64 {
         self.running.push_back(Running { serial: self.next, tag });

@@ -235,6 +235,20 @@ fn a_new_write_gets_no_error_however_rare_the_keep_alives_of_the_other_path_are(
 }
 
 #[test]
+fn a_new_write_gets_no_error_because_the_gateway_has_opened_the_other_path_anew() {
+    let (mut fixture, [mut old, spare]) = alike_by_another_path();
+    for _ in 0..20 {
+        let paths = fixture.hosts.paths_of(old);
+        fixture.tell(old, HostEvent::Gone { answered: false });
+        old = fixture.open_path(1, Site::A);
+        fixture.tell(old, HostEvent::Follows(paths));
+    }
+    assert_eq!(fixture.put_until(spare, PATIENCE), BOUNCED);
+    fixture.answer_check(old, true, 0);
+    assert_eq!(fixture.put(spare), DONE);
+}
+
+#[test]
 fn a_write_that_nobody_can_tell_from_a_repeat_has_its_one_error_within_three_seconds() {
     let (mut fixture, [old, spare]) = alike_by_another_path();
     fixture.tell(old, HostEvent::Gone { answered: false });

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use tokio::sync::oneshot;
 use twinsite_net::{clock, spawn_on_lane};
 use twinsite_protocol::gateway::{
-    Accepted, ConnectionId, Handshake, HostEvent, Identity, VolumeAddress,
+    Accepted, ConnectionId, FormerPaths, Handshake, HostEvent, Identity, VolumeAddress,
 };
 use twinsite_protocol::types::fence::{Attachment, ProcessRecord};
 use twinsite_protocol::types::ids::{Lane, VolumeId};
@@ -181,6 +181,15 @@ impl Connection {
 }
 
 impl Handle {
+    /// What a registered host's handle leaves to the next one for the same socket.
+    pub(in crate::gateway) fn paths(&self) -> FormerPaths {
+        self.connection.machine.get().paths_of(self.id)
+    }
+
+    pub(in crate::gateway) fn follow(&self, paths: FormerPaths) {
+        self.connection.tell(HostEvent::Follows(paths));
+    }
+
     /// Its host has had every reply, and has no write to send again.
     pub(in crate::gateway) fn note_answered(&self) {
         self.connection.was_answered.set(true);

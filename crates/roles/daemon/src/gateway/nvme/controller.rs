@@ -189,7 +189,10 @@ impl Controller {
     /// Ends a path's connection, and fails the commands that the backend does not have yet.
     fn close(&mut self, id: u32, next: State, status: Status) {
         let path = &mut self.paths[&id];
-        self.closed.extend(path.handle().map(|it| it.id));
+        if let State::Open(handle) = &path.state {
+            self.closed.push(handle.id);
+            path.former = handle.paths();
+        }
         (path.state, path.is_announced, self.is_view_old) = (next, false, true);
         self.failed.extend(path.waiting.drain(..).map(|it| (it.ticket, status)));
         for (ticket, Fetching { bytes, .. }) in self.fetching.extract_if(|_, it| it.path == id) {
@@ -221,6 +224,7 @@ impl Controller {
         let was_probe = matches!(path.state, State::Unserved);
         match opened.map_err(translate::refusal) {
             Ok((handle, Accepted { size, .. })) => {
+                handle.follow(std::mem::take(&mut self.paths[&id].former));
                 self.paths[&id].state = State::Open(handle);
                 self.grow(id, size);
             }

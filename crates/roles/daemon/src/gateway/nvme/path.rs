@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use twinsite_nvme::Status;
 use twinsite_nvme::target::{Request, Ticket};
-use twinsite_protocol::gateway::Demand;
+use twinsite_protocol::gateway::{Demand, FormerPaths};
 
 use super::exposure::Entitlement;
 use crate::gateway::backend::Handle;
@@ -19,6 +19,8 @@ pub(super) struct Path {
     pub(super) waiting: VecDeque<Waiting>,
     /// Whether the backend knows of the first of them.
     pub(super) is_announced: bool,
+    /// What its last connection has left to the next.
+    pub(super) former: FormerPaths,
 }
 
 pub(super) enum State {
@@ -46,6 +48,7 @@ impl Path {
             state: State::Closed,
             waiting: VecDeque::new(),
             is_announced: false,
+            former: FormerPaths::default(),
         }
     }
 
