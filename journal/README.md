@@ -97,6 +97,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [grants](grants.md): the log knows a writer by a name that outlives its connections. **Partly replaced** by [seats-know-their-owners](seats-know-their-owners.md).
 - [grants-remainders](grants-remainders.md): locks, a fenced guest's flush, and the losses that stay. **Partly replaced** by [seats-know-their-owners](seats-know-their-owners.md).
 - [repeats-until-read](repeats-until-read.md): the log keeps a write until its reply has been read, and remembers what it forgets. *Holds.*
+- [traces-of-presumed-replies](traces-of-presumed-replies.md): what the log keeps of a write whose reply it cannot know to have been read. *Holds.*
 - [connecting-during-an-outage](connecting-during-an-outage.md): the manager names the size, and a grant that is issued late keeps its age. *Holds.*
 - [knowing-local-processes](knowing-local-processes.md): how a gateway knows a process, and how a hypervisor claims. *Holds.*
 - [grants-for-operators](grants-for-operators.md): showing holders, and refusing to delete a volume that is in use. *Holds.*

@@ -13,7 +13,7 @@ It is NBD's: a write is kept until its answer has been read, and a write that is
 | The host will never get a success | The path's gateway, when it bounces a write that may have landed in part, or sees the path close | One entry, before the path's next write |
 | The host still has the old path, so it has repeated nothing | That gateway, from two keep-alives | The log asks when it bounces the write in doubt. |
 
-If none of them is known within 5 s, the write gets one error. That takes a lost path, an answer that may have been sent, another host's write in between, and the same bytes.
+If none of them is known, and that gateway is silent for 2 s, the write gets one error. That takes a lost path, an answer that may have been sent, another host's write in between, and the same bytes.
 
 | Option | Why not |
 |---|---|
@@ -42,11 +42,20 @@ That was a guess: that the host always sends such a write again. A program that 
 The audit then failed in three runs of three, with errors at the surviving site. A host with one write in flight is silent throughout a failover, so its write was bounced although it had landed, and absorbing had hidden that.
 On a shared volume such a write now waits for the host's next keep-alive. At first that held a host without keep-alives for 9 s, so such a host is still bounced.
 
-It has three prices. Two hosts that write the same sectors at once get an error if one's path closes or is cut off, as they already did at a gateway's death.
-A trim of several ranges is still several entries, so it can get that error with no fault, if another host writes into a range while it is being bounced.
-With round-robin such a trim could also be bounced for ever, which the independent check found: each attempt landed the range that made the next one late. A path now asks for a fresh mark after it has bounced one.
-To tell Linux that a command has one range would spare it the error, but it has not been tried with Linux, so it is not done.
+It has two prices. Two hosts that write the same sectors at once get an error if one's path closes or is cut off, as they already did at a gateway's death.
 And a small write can wait behind 128 KiB of an NVMe host's in place of 32, which is 0.1 ms on 10 Gb/s and 1 ms on 1 Gb/s. That was computed, and not measured.
+
+## Errors that were not needed
+An independent check of that rule left four kinds.
+
+| The error | Cause | Now |
+|---|---|---|
+| A trim of several ranges got it with no fault, in 14 of about 1,100 tries. | It was still several entries, and landed in part. | A deallocation [has one range](bugs/G109-deallocations-starve-writes.md). |
+| It came after 8 s, and could come with no fault if keep-alives were over 2.5 s apart. | Each path waited 5 s for two keep-alives, whether or not the other path was open. | The gateway that is asked says at once that the path is open, and says so again while it is asked. A write waits as long as that goes on, and otherwise for 2 s. |
+| Three trims got it, although no trim had been under way at any fault. | An idle path's last writes are kept however old they are, and all trims have the same bytes. A gateway also opens a path anew after an outage, and nobody answered for the old one. That fits the three, but their records were not examined again. | The new path answers for those before it on the same socket. If the socket has ended, the error stays. |
+| A write by way of a gateway that had missed the finalising counted as another host's, and its repeats were not judged. | It has no serial. | It counts as its own host's. If it may be a repeat it is bounced, which tells that gateway of the version. |
+
+To take two keep-alives for proof that an idle host has read its answers would spare most of what is left. But they come by another socket, and a proxy can hold one up while it passes the other on.
 
 ## Checks
 The simulator's `resends::paths` has three hosts write two values each, with stalled, broken and killed paths. It fails on a repeat that lands, on a new write that does not, and on an error that was not needed.

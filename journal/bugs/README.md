@@ -19,6 +19,13 @@ A letter and a number name a bug that a search found. The others were found whil
 - [L13](L13-paused-machine-reads-stale.md): A node in a paused virtual machine served stale reads.
 - [L21](L21-manual-resume.md): `--resume manual` holds nobody after maintenance and a cut.
 - [L32](L32-resent-write.md): After a gateway's restart, a resent write lands again over another host's.
+- [R101](R101-a-command-lands-in-part.md): Part of an NVMe command landed, and its repeat undid another host's write.
+- [R102](R102-aborted-writes-land.md): Writes that were preempted with abort landed once the victim registered again.
+- [R103](R103-a-write-goes-beneath-a-repeat.md): An acknowledged write went beneath another host's repeat.
+- [R104](R104-a-repeat-after-a-broken-path.md): An NVMe host's repeat after a broken path undid another host's write.
+- [R108](R108-a-repeat-behind-a-proxy.md): A grant's repeat landed behind a proxy, or behind 8,192 unread replies.
+- [G107](G107-a-new-write-is-taken-for-a-repeat.md): A clean restart left a doubt, and a large repeat was refused twice.
+- [G109](G109-deallocations-starve-writes.md): Deallocations starved writes, and took the gateway's memory.
 - [X8](X8-detachment-goes-back.md): On an old catalog, a detached host could read again.
 - [E14](E14-an-abandoned-write-ends-up-on-top.md): An abandoned write that was logged first ends up on top.
 - [G8](G8-a-claim-outlives-its-caller.md): A claim is carried out after its caller has gone.

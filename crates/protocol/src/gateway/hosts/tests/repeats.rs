@@ -187,14 +187,10 @@ fn a_repeat_is_noticed_behind_more_unread_replies_than_the_driver_presumes() {
 }
 
 #[test]
-fn the_traces_of_a_host_that_goes_on_writing_expire() {
-    let (mut fixture, id) = behind_unseen_replies(Duration::from_secs(30));
-    let identity = fixture.process_of(id);
-    fixture.restart();
-    for identity in [NEW_PROCESS, identity] {
-        let id = fixture.connect(identity);
-        assert_eq!(fixture.write(id), DONE);
-    }
+#[should_panic = "right: Some(Err(InDoubt))"]
+fn known_issue_a_repeat_is_noticed_although_its_reply_has_been_unread_for_minutes() {
+    let (fixture, id) = behind_unseen_replies(Duration::from_secs(30));
+    fixture.expect_repeat_to_be_noticed(id);
 }
 
 #[test]
