@@ -105,6 +105,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [sets-of-hosts](sets-of-hosts.md): attaching whole groups, and acts in bulk. *Holds.*
 - [used-space-and-maintenance](used-space-and-maintenance.md): measuring volumes off the write path, trying unused paths, and planned work. *Holds.*
 - [following-the-writers](following-the-writers.md): how `--prefer auto` knows which site writes. *Holds.*
+- [admissions-name-their-fences](admissions-name-their-fences.md): what lets a registered host write again, and which machine may. *Holds.*
 
 ## Storage
 - [store-layout](store-layout.md): copied on write, not written in place. **Partly replaced** by [batched-index](batched-index.md).

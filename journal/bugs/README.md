@@ -54,6 +54,13 @@ A letter and a number name a bug that a search found. The others were found whil
 - [two-gaps-in-grants](new-two-gaps-in-grants.md): A lock outlived its process, and a detached host could use a claim.
 - [gateway-that-missed-the-finalising-waits-for-ever](new-gateway-that-missed-the-finalising-waits-for-ever.md): A gateway that had not heard of the finalising waited for a seat for ever.
 - [fence-misses-later-volumes](new-fence-misses-later-volumes.md): A volume that a group got after `group fence` was attached to the fenced host.
+- [Z101](Z101-unrelated-command-ends-a-fence.md): An unrelated command ends an NVMe host's fence.
+- [Z105](Z105-reader-gets-a-later-snapshot.md): A reader over TCP goes on in a later snapshot of the same name.
+- [Z106](Z106-two-machines-write-as-one-host.md): Two machines write one exclusive volume under one host's name.
+- [Z107](Z107-rescan-shrinks-a-disk.md): A rescan shrinks a mounted disk.
+- [Z108](Z108-restored-catalog-ends-a-fence.md): A restored catalog ends a host's fence, or revives its old proof.
+- [Z110](Z110-adoption-renumbers-namespaces.md): After an adoption, Linux writes into other volumes.
+- [G110](G110-new-gateway-never-serves-a-host.md): After a restored catalog, a new gateway never serves a host.
 
 ## Guests, libvirt and migration
 - [G1](G1-offline-migration-saves-a-grant.md): An offline migration saved a grant in a definition.

@@ -6,6 +6,8 @@ pub mod fence;
 pub mod format_12;
 pub mod history;
 mod locks;
+#[doc(hidden)]
+pub mod rig;
 pub mod rollback;
 pub(crate) mod scrub_order;
 pub mod snapshots;

@@ -197,7 +197,7 @@ impl Directory {
                         listing.revoked.merge(&known.revoked);
                         listing.pass = listing.pass.or_else(|| known.pass.clone());
                         follow_revocations(&mut listing.hosts, &listing.revoked);
-                        // A catalog that has gone back must not renew a grant that a promotion has ended.
+                        // A catalog that has gone back takes no admission away.
                         for (host, admission) in &known.admissions {
                             let ordered =
                                 listing.admissions.entry(host.clone()).or_insert(*admission);

@@ -6,12 +6,13 @@ use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::types::fence::{AttachmentEpoch, NameHash};
+use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, HostAttachment, NameHash};
 use twinsite_protocol::types::ids::{GroupId, ShardIndex, Site, VolumeId};
-use twinsite_protocol::types::position::Era;
+use twinsite_protocol::types::position::{Era, Index};
 use twinsite_protocol::types::scope::Scope;
 use twinsite_protocol::util::since_21;
 
+use super::Listing;
 use crate::Name;
 
 const SUBSYSTEM_PREFIX: &str = "nqn.2027-01.twinsite:";
@@ -49,12 +50,15 @@ pub struct Namespace {
 /// The volume to which each id of a namespace has been given, in each group.
 pub type NamespaceIds = BTreeMap<GroupId, BTreeMap<u32, VolumeId>>;
 
-/// One run of `volume attach` for a registered host. The log issues one grant for it, and none in a later era.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What lets a registered host have a grant for a volume. The log issues at most one for it, and none in a later era.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
     /// A later one has a greater.
     pub serial: AttachmentEpoch,
     pub era: Era,
+    /// See [`HostAttachment::lifts`].
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub lifts: Option<Index>,
 }
 
 /// The latest word on a host's name. Of two, that with the higher revision holds.
@@ -63,6 +67,9 @@ pub struct Registration {
     pub revision: u64,
     /// There is none once it has been unregistered.
     pub host: Option<RegisteredHost>,
+    /// Whether a gateway may have an earlier one, which the logs of the host's volumes must then end.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub may_replace: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +135,20 @@ pub struct NvmeDirectory {
 }
 
 impl NvmeDirectory {
+    /// What a host shows to the log of a volume, if it may see that.
+    pub fn entitlement(
+        &self,
+        listing: &Listing,
+        name: &Name,
+    ) -> Option<(Attachment, HostAttachment)> {
+        let (registration, epoch) = (self.hosts.get(name)?, *listing.hosts.get(name)?);
+        let Admission { serial, era, lifts } = *listing.admissions.get(name)?;
+        let heard = listing.revoked.last_detachment(NameHash::of(name.as_str()));
+        let admitted = HostAttachment::new(registration.host.as_ref()?.site, serial, era);
+        let attached = HostAttachment { lifts, registration: registration.revision, ..admitted };
+        Some((Attachment::Host(epoch, heard), attached))
+    }
+
     /// Returns whether that is news.
     pub(super) fn register(&mut self, name: Name, registration: Registration) -> bool {
         // One revision lacks its host, or has it, as the gateway's scope changes.

@@ -210,7 +210,10 @@ impl Role for Gateway {
         let listings = self.directory.volumes.iter().take_while(|_| full);
         let directory = listings.map(|(name, listing)| (name.clone(), listing.clone())).collect();
         let namespaces = if full { self.directory.nvme.ids.clone() } else { Default::default() };
-        Some(GatewayReport { directory, status: (self.status)()?, namespaces })
+        // Only a manager of version 21 marks any so.
+        let hosts = self.directory.nvme.hosts.iter().filter(|it| full && it.1.may_replace);
+        let registrations = hosts.map(|(name, it)| (name.clone(), it.clone())).collect();
+        Some(GatewayReport { directory, status: (self.status)()?, namespaces, registrations })
     }
 
     fn confirm(&mut self) {}

@@ -124,6 +124,8 @@ pub fn validate_fence(status: &FenceStatus) -> Validity {
         barred_as_of: _,
         presence,
         resumed,
+        registrations,
+        namespace,
     } = &status.policy;
     validate::counters([
         revoked.bound().0,
@@ -132,6 +134,8 @@ pub fn validate_fence(status: &FenceStatus) -> Validity {
         presence.serial,
         resumed.serial,
     ])?;
+    registrations.values().try_for_each(|it| validate::counters([*it]))?;
+    require(namespace.is_none_or(|it| it < 1 << 30), "the id of a namespace has no room to rise")?;
     status.validate()
 }
 

@@ -158,6 +158,9 @@ pub struct GatewayReport {
     /// As the directory, for the ids that the catalog has lost.
     #[serde(default, with = "twinsite_protocol::util::since_20")]
     pub namespaces: NamespaceIds,
+    /// The same for the hosts that have been registered anew.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub registrations: BTreeMap<Name, Registration>,
 }
 
 /// What a gateway offers its hosts, and what they use.

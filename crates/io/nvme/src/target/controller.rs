@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::events::{Events, Notice};
+use super::requests::Requests;
 use super::wire::{Reply, Wire};
 use super::{Connect, LAST_NAMESPACE, NAMESPACES_MAX, QUEUE_SIZE_MAX, QueueId, View};
 use crate::Status;
-use crate::command::{Command, admin, fabrics, feature, property};
+use crate::command::{Command, admin, fabrics, feature, identify, property};
 
 /// 1.4, the first with ANA.
 pub(super) const VERSION: u32 = 0x0001_0400;
@@ -97,15 +98,11 @@ impl Controller {
 
     pub(super) fn set_view(&mut self, view: Arc<View>, wire: &mut Wire) {
         check_view(&view);
-        let old = std::mem::replace(&mut self.view, view);
-        let new = &self.view;
-        self.generation += u64::from(old != *new);
+        let (old, new) = (std::mem::replace(&mut self.view, view.clone()), view);
+        self.generation += u64::from(old != new);
         for id in old.namespaces.keys().chain(new.namespaces.keys()) {
             if old.namespaces.get(id) != new.namespaces.get(id) {
-                self.events.raise(Notice::NAMESPACES);
-                if self.changed_namespaces.len() <= CHANGES_MAX {
-                    self.changed_namespaces.insert(*id);
-                }
+                self.note_change(*id);
             }
         }
         if old.access != new.access {
@@ -117,6 +114,13 @@ impl Controller {
         self.report_events(wire);
     }
 
+    pub(super) fn note_change(&mut self, namespace: u32) {
+        self.events.raise(Notice::NAMESPACES);
+        if self.changed_namespaces.len() <= CHANGES_MAX {
+            self.changed_namespaces.insert(namespace);
+        }
+    }
+
     /// The events that it can report.
     pub(super) fn notices(&self) -> u32 {
         match self.is_discovery() {
@@ -125,14 +129,20 @@ impl Controller {
         }
     }
 
-    fn report_events(&mut self, wire: &mut Wire) {
+    pub(super) fn report_events(&mut self, wire: &mut Wire) {
         while let Some((command, result)) = self.events.next() {
             wire.reply_to(command, Ok(Reply::of(result)));
         }
     }
 
     /// Any command counts as a keep-alive.
-    pub(super) fn execute(&mut self, now: Duration, command: &Command, wire: &mut Wire) {
+    pub(super) fn execute(
+        &mut self,
+        now: Duration,
+        command: &Command,
+        requests: &mut Requests,
+        wire: &mut Wire,
+    ) {
         self.last_heard = now;
         let reply = match (command.fabrics_kind(), command.opcode) {
             (Some(fabrics::GET_PROPERTY), _) => self.get_property(command),
@@ -143,6 +153,12 @@ impl Controller {
             (_, admin::KEEP_ALIVE) => {
                 self.pulses += u64::from(wire.link.unsent() == 0);
                 Ok(Reply::default())
+            }
+            (_, admin::IDENTIFY)
+                if command.word(10) as u8 == identify::NAMESPACE
+                    && requests.await_size(command, &self.view) =>
+            {
+                return;
             }
             (_, admin::IDENTIFY) => self.identify(command),
             (_, admin::GET_LOG) => self.get_log(command),

@@ -75,6 +75,9 @@ pub enum Event {
     Payload(Ticket, Payload),
     /// What was fetched is damaged or invalid. The host is told, so the driver must not complete it.
     Failed(Ticket),
+    /// A command would tell the host a namespace's size, or seems to lie beyond it. The driver finds out the
+    /// present size, puts that into the view, and [says so](Subsystem::confirm_size).
+    SizeNeeded { ticket: Ticket, namespace: u32 },
     /// The queue's tickets mean nothing any more. The driver sends what it can of the output, closes the
     /// socket, and [removes](Subsystem::remove) the queue.
     Ended(Ending),

@@ -22,6 +22,10 @@ const LIST_MAX: usize = 4096;
 pub(super) struct Requests {
     running: FxHashMap<u16, Running>,
     last_tag: u16,
+    /// The commands that wait for their namespaces' present sizes, each with the size that the view had.
+    measuring: FxHashMap<u16, (Command, u64)>,
+    /// Those of them that the driver has yet to hear of.
+    unasked: Vec<u16>,
 }
 
 struct Running {
@@ -166,9 +170,28 @@ impl Running {
 impl Requests {
     /// Every command of the queue must pass this, so that no two responses have the same id.
     pub(super) fn check_room(&self, command: &Command, wire: &Wire) -> Result<(), Violation> {
-        let is_full = self.running.len() >= wire.size.into();
-        let is_taken = self.running.contains_key(&command.id.get());
+        let id = command.id.get();
+        let is_full = self.running.len() + self.measuring.len() >= wire.size.into();
+        let is_taken = self.running.contains_key(&id) || self.measuring.contains_key(&id);
         if is_full || is_taken { Err(Violation::Sequence) } else { Ok(()) }
+    }
+
+    /// Keeps the command until the driver has confirmed its namespace's size, if that may lag. Returns whether it has.
+    pub(super) fn await_size(&mut self, command: &Command, view: &View) -> bool {
+        let namespace = view.namespaces.get(&command.namespace.get());
+        let Some(namespace) = namespace.filter(|_| view.sizes_may_lag) else { return false };
+        self.measuring.insert(command.id.get(), (*command, namespace.size));
+        self.unasked.push(command.id.get());
+        true
+    }
+
+    /// A command that has begun to wait for a size, and its namespace.
+    pub(super) fn next_size_needed(&mut self) -> Option<(u16, u32)> {
+        self.unasked.pop().map(|id| (id, self.measuring[&id].0.namespace.get()))
+    }
+
+    pub(super) fn end_wait_for_size(&mut self, command: u16) -> Option<(Command, u64)> {
+        self.measuring.remove(&command)
     }
 
     /// Answers the command, or else returns it for the driver.
@@ -184,6 +207,7 @@ impl Requests {
                 self.running.insert(command.id.get(), running);
                 return Some(request);
             }
+            Err(Status::OUT_OF_RANGE) if self.await_size(command, view) => {}
             answered => wire.reply(command, answered.map(|_| Reply::default())),
         }
         None
@@ -203,6 +227,7 @@ impl Requests {
     pub(super) fn take_data(
         &mut self,
         (transfer, data, is_last): (Transfer, Data, bool),
+        view: &View,
         wire: &mut Wire,
     ) -> Result<Option<Option<Payload>>, Violation> {
         let command = transfer.command.get();
@@ -236,8 +261,13 @@ impl Requests {
         running.stage = Stage::Fetched;
         let payload = data.and_then(|data| running.payload(data.freeze()));
         if let Err(status) = payload {
+            let (failed, judged_by) = (running.command, running.namespace_size);
             self.running.remove(&command);
-            wire.reply_to(command, Err(status));
+            if is_awaited && status == Status::OUT_OF_RANGE && self.await_size(&failed, view) {
+                self.measuring.insert(command, (failed, judged_by));
+            } else {
+                wire.reply_to(command, Err(status));
+            }
         }
         Ok(is_awaited.then(|| payload.ok()))
     }

@@ -219,6 +219,12 @@ impl Subsystem {
                 let is_news = !std::mem::replace(&mut queue.is_ending_reported, true);
                 return is_news.then_some(Event::Ended(ending));
             }
+            if let Some((command, namespace)) = queue.requests.next_size_needed() {
+                return Some(Event::SizeNeeded {
+                    ticket: Ticket { queue: id, command },
+                    namespace,
+                });
+            }
             if queue.wire.link.unsent() > OUTPUT_MAX {
                 return None;
             }
@@ -232,7 +238,8 @@ impl Subsystem {
     }
 
     fn take(&mut self, now: Duration, id: QueueId, pdu: Pdu) -> Result<Option<Event>, Ending> {
-        let Queue { wire, requests, .. } = self.queues.get_mut(&id).expect("it is being polled");
+        let Queue { wire, requests, controller, .. } =
+            self.queues.get_mut(&id).expect("it is being polled");
         match pdu {
             Pdu::Command(command, data) => {
                 requests.check_room(&command, wire)?;
@@ -240,7 +247,8 @@ impl Subsystem {
             }
             Pdu::Data { transfer, data, is_last, .. } => {
                 let ticket = Ticket { queue: id, command: transfer.command.get() };
-                let news = requests.take_data((transfer, data, is_last), wire)?;
+                let view = &self.controllers[controller].view;
+                let news = requests.take_data((transfer, data, is_last), view, wire)?;
                 Ok(news.map(|it| it.map_or(Event::Failed(ticket), |it| Event::Payload(ticket, it))))
             }
             _ => Err(Violation::Sequence.into()),
@@ -266,7 +274,7 @@ impl Subsystem {
             Some(fabrics::CONNECT) => Status::OUT_OF_SEQUENCE,
             _ if wire.number == 0 => {
                 let (was_ready, number) = (controller.is_ready(), controller.id);
-                controller.execute(now, command, wire);
+                controller.execute(now, command, requests, wire);
                 if was_ready && !controller.is_ready() {
                     self.end_io_queues(number);
                 }
@@ -338,6 +346,38 @@ impl Subsystem {
     /// If the answer is not what the [`Request`] calls for.
     pub fn complete(&mut self, Ticket { queue, command }: Ticket, result: Result<Answer, Status>) {
         self.change(queue, |requests, wire| requests.complete(command, result, wire));
+    }
+
+    /// Answers a command that has waited for its namespace's size, which the view now has unless `result` is an
+    /// error. One that the namespace may have grown to cover is bounced.
+    pub fn confirm_size(
+        &mut self,
+        Ticket { queue: id, command }: Ticket,
+        result: Result<(), Status>,
+    ) {
+        let queue = self.queues.get_mut(&id).filter(|it| it.wire.ending.is_none());
+        let Some(Queue { wire, requests, controller, .. }) = queue else { return };
+        let Some((command, judged_by)) = requests.end_wait_for_size(command) else { return };
+        let controller = &self.controllers[controller];
+        let reply =
+            result.and_then(|()| match controller.view.namespaces.get(&command.namespace.get()) {
+                _ if wire.number == 0 => controller.identify(&command),
+                None => Err(Status::INVALID_NAMESPACE),
+                Some(it) if it.size > judged_by => Err(Status::PATH_ERROR),
+                Some(_) => Err(Status::OUT_OF_RANGE),
+            });
+        wire.reply(&command, reply);
+        self.stirred.insert(id);
+    }
+
+    /// Has the host look at a namespace again, whose size it has been denied.
+    pub fn announce(&mut self, controller: u16, namespace: u32) {
+        if let Some(controller) = self.controllers.get_mut(&controller) {
+            let queue = self.queues.get_mut(&controller.admin_queue).expect("they end together");
+            controller.note_change(namespace);
+            controller.report_events(&mut queue.wire);
+            self.stirred.insert(controller.admin_queue);
+        }
     }
 
     pub fn associations(&self) -> impl Iterator<Item = Association<'_>> {

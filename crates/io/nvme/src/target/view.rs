@@ -11,6 +11,8 @@ pub struct View {
     pub namespaces: BTreeMap<u32, Namespace>,
     /// All the namespaces are one ANA group.
     pub access: Access,
+    /// Whether a namespace may have grown unknown to the driver, which is then [asked](super::Event::SizeNeeded).
+    pub sizes_may_lag: bool,
     /// Only the discovery subsystem has any.
     pub portals: Vec<Portal>,
 }

@@ -232,6 +232,7 @@ impl Server {
                 }
                 (ticket, Answer::Done)
             }
+            Event::SizeNeeded { ticket, .. } => return subsystem.confirm_size(ticket, Ok(())),
             Event::Failed(ticket) => {
                 self.namespaces.remove(&ticket);
                 return;

@@ -11,8 +11,8 @@ use crate::gateway::Tag;
 use crate::gateway::interface::{Accepted, ConnectionId, Handshake, Identity, Voucher};
 use crate::gateway::router::Command;
 use crate::types::fence::{
-    Applicant, Authority, FenceChange, FencingToken, Grant, GrantId, GuestId, NameHash,
-    ProcessRecord,
+    Applicant, Authority, FenceChange, FencingToken, Grant, GrantId, GuestId, HostAttachment,
+    NameHash, ProcessRecord,
 };
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
@@ -171,6 +171,12 @@ impl Greeting {
                     Command::Describe
                 }
             },
+            Identity::Host { attached: HostAttachment { site, serial, era, .. }, .. }
+                if shared.in_force < Version::FACTS =>
+            {
+                let attached = HostAttachment::new(site, serial, era);
+                FenceChange::Connect { applicant, attached }.into()
+            }
             Identity::Host { attached, .. } => FenceChange::Connect { applicant, attached }.into(),
             Identity::Token { grant, .. } => {
                 FenceChange::Show { applicant, grant: grant.id }.into()

@@ -2,31 +2,38 @@
 //!
 //! A host reconnects by itself, so connecting takes nothing from anybody, and renews no grant that has ended.
 //! For the seats it is a process with a lock that never leaves, and whose first use was its first path.
+//! Only an admission that names the last fence gives it a new grant, and a grant serves one machine at a time.
 
 use serde::{Deserialize, Serialize};
 
 use super::marks::{LastUses, PathWrites, Use};
 use super::occupant::{Errand, Occupant};
-use super::table::Table;
+use super::table::{SeatRules, Table};
 use super::{Fences, Now};
 use crate::log::Write;
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{
-    Applicant, AttachmentEpoch, Authority, Client, Fenced, FencingToken, GrantId, HostAttachment,
-    NameHash, Owner, ReservationChange, ReservationReport, SEATS_MAX, SeatId,
+    Access, Applicant, AttachmentEpoch, Authority, Client, FencePolicy, Fenced, FencingToken,
+    GrantId, HostAttachment, NameHash, Owner, ReservationChange, ReservationReport, SEATS_MAX,
+    SeatId,
 };
 use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most};
+use crate::types::version::Version;
+use crate::util::since_21;
 
 /// At how many gateways a roll call reaches a host.
 const GATEWAYS_MAX: usize = 16;
 
+/// So many of the machines that have had a host's name are remembered.
+const MACHINES_MAX: usize = 8;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Host {
     name: NameHash,
-    /// That of the attachment which got it its grant, and of the last that has kept it.
+    /// That of the admission which got it its grant, which only version 20 heeds, and of the last that it has used.
     serials: (AttachmentEpoch, AttachmentEpoch),
     /// It is also its first path.
     grant: GrantId,
@@ -37,6 +44,43 @@ pub(super) struct Host {
     changes: LastUses,
     /// When it was last preempted with an abort. A write with a mark before that never lands.
     aborted: Index,
+    /// Older grants never write again, whichever seat the volume's access gives the host.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    floor: Index,
+    /// Older paths were opened under a registration that has ended.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    oldest_path: Index,
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    machines: Machines,
+}
+
+/// The machines that have connected under a host's name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Machines {
+    /// The latest comes first, and has the grant.
+    known: Vec<NameHash>,
+    /// The newest registration that it has shown.
+    registration: u64,
+}
+
+impl Machines {
+    /// A new registration passes the grant to a machine that has never had it, and so has no old caches.
+    fn lets_in(&self, HostAttachment { machine, registration, .. }: HostAttachment) -> bool {
+        let is_successor = |it| registration > self.registration && !self.known.contains(&it);
+        self.known.is_empty()
+            || self.known.first() == machine.as_ref()
+            || machine.is_some_and(is_successor)
+    }
+
+    /// Returns whether it has taken another's place.
+    fn note(&mut self, machine: NameHash, registration: u64) -> bool {
+        let is_another = self.known.first().is_some_and(|it| *it != machine);
+        self.known.retain(|it| *it != machine);
+        self.known.insert(0, machine);
+        self.known.truncate(MACHINES_MAX);
+        self.registration = self.registration.max(registration);
+        is_another
+    }
 }
 
 impl Host {
@@ -64,6 +108,10 @@ impl Table {
         self.host(name).into_iter().flat_map(|it| &it.paths).map(|it| it.0)
     }
 
+    pub(super) fn highest_floor_of_hosts(&self) -> Index {
+        self.hosts.iter().map(|it| it.floor).max().unwrap_or_default()
+    }
+
     /// Those for the hosts whose writes the entry `at` has aborted.
     pub(super) fn calls_for_aborted(&self, at: Index) -> Vec<(GatewayId, GrantId)> {
         self.hosts.iter().filter(|it| it.aborted == at).flat_map(Host::calls).collect()
@@ -75,14 +123,19 @@ fn registered(token: FencingToken) -> Option<NameHash> {
     token.host.filter(|_| token.is_of_host())
 }
 
+/// A registered host has a seat of its own while the volume is shared.
+fn seat_under(policy: &FencePolicy, name: NameHash) -> SeatId {
+    if policy.access.access == Access::Shared { SeatId::of_hash(name) } else { SeatId::NONE }
+}
+
 impl Fences {
-    /// The token as the seats know it. A registered host has a seat of its own while the volume is shared.
+    /// The token as the seats know it.
     pub(super) fn for_seats(&self, token: FencingToken) -> Result<FencingToken, Failure> {
         let Some((path, _)) = token.authority.path_and_mark() else { return Ok(token) };
         let host = self.table.as_ref().and_then(|it| it.host(token.host));
-        let Host { name, grant, .. } = *host.ok_or(Fenced::Detached)?;
-        // It has been attached anew, and goes on by the paths of the gateways that have heard of that.
-        if grant.era != token.era || path < grant.number {
+        let Host { name, grant, oldest_path, .. } = *host.ok_or(Fenced::Detached)?;
+        // It has been attached or registered anew, and goes on by newer paths.
+        if grant.era != token.era || path < grant.number.max(oldest_path) {
             return Err(Failure::Unavailable);
         }
         let (seat, grant) = (self.seat_of_host(name), grant.number);
@@ -90,55 +143,151 @@ impl Fences {
     }
 
     fn seat_of_host(&self, name: NameHash) -> SeatId {
-        if self.is_shared() { SeatId::of_hash(name) } else { SeatId::NONE }
+        seat_under(&self.policy, name)
     }
 
-    /// Whether it could write at once, so that a new attachment has nothing to renew.
-    fn is_in_good_standing(
-        &self,
-        &Host { name, grant: GrantId { number, .. }, .. }: &Host,
-    ) -> bool {
-        number >= self.ended
+    /// Fails if the token is a registered host's, whose own record has its grant as fenced.
+    pub(super) fn check_floor_of_host(&self, token: FencingToken) -> Result<(), Failure> {
+        let host = self.table.as_ref().and_then(|it| it.host(registered(token)));
+        if host.is_some_and(|it| it.grant.number < it.floor) {
+            Err(Fenced::Replaced.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Takes into the hosts' records what the policy has gained since `before`.
+    pub(super) fn follow_for_hosts(&mut self, now: Index, version: Version, before: &FencePolicy) {
+        let Some(table) = self.table.as_mut().filter(|_| version >= Version::FACTS) else { return };
+        let policy = &self.policy;
+        for at in 0..table.hosts.len() {
+            let Host { name, grant, mut floor, .. } = table.hosts[at];
+            let (seat, number) = (seat_under(before, name), grant.number);
+            if policy.release != before.release && policy.release.grants.contains(&grant) {
+                floor = now;
+            } else if seat != seat_under(policy, name) {
+                // Whatever has kept it out of the seat that it leaves goes with it.
+                floor = floor.max(table.get(seat).floor);
+                if floor <= number && table.is_held_by(seat, number, number).is_err() {
+                    floor = now;
+                }
+            }
+            table.hosts[at].floor = floor;
+            if policy.oldest_registration(name) > before.oldest_registration(name) {
+                table.hosts[at].oldest_path = now;
+            }
+        }
+    }
+
+    /// Whether it could write at once, so that a new admission has nothing to renew.
+    fn can_write(&self, &Host { name, grant: GrantId { number, .. }, floor, .. }: &Host) -> bool {
+        number >= self.ended.max(floor)
             && self.seats().is_held_by(self.seat_of_host(name), number, number) == Ok(true)
+    }
+
+    /// The grant under which a path is opened, which may be one that has been fenced. A gateway whose admission is
+    /// out of date serves the grant that a newer one has got.
+    fn grant_for(
+        &self,
+        now: Now,
+        name: NameHash,
+        attached: HostAttachment,
+    ) -> Result<GrantId, Failure> {
+        let table = self.table.as_ref().ok_or(Failure::Unavailable)?;
+        let HostAttachment { serial, era, lifts, registration, machine, site: _ } = attached;
+        if registration < self.policy.oldest_registration(name) {
+            return Err(Failure::Unavailable);
+        }
+        let revives = mutants::active(Mutant::ReviveHost);
+        let known = table.host(Some(name));
+        let Some(host) = known.filter(|it| it.grant.era == now.era) else {
+            let is_admitted = era == now.era && (known.is_none() || lifts.is_some()) || revives;
+            return if is_admitted { Ok(now.grant()) } else { Err(Fenced::Promoted.into()) };
+        };
+        let fence = self.ended.max(host.floor).max(table.get(self.seat_of_host(name)).floor);
+        let is_lifted = lifts.is_some_and(|it| fence <= it.max(host.grant.number));
+        let may_renew = era == now.era && serial > host.serials.1 && is_lifted || revives;
+        match host.machines.lets_in(attached) {
+            true if !may_renew || self.can_write(host) => Ok(host.grant),
+            // Its gateway has yet to hear of version 21.
+            false if machine.is_none() => Err(Failure::Unavailable),
+            false if !may_renew => Err(Fenced::Bound.into()),
+            _ => Ok(now.grant()),
+        }
+    }
+
+    /// The same for the entries of version 20, under which any newer admission ends any fence.
+    fn grant_under_20(
+        &self,
+        now: Now,
+        name: NameHash,
+        attached: HostAttachment,
+    ) -> Result<GrantId, Failure> {
+        let table = self.table.as_ref().ok_or(Failure::Unavailable)?;
+        if attached.era != now.era {
+            return Err(Fenced::Promoted.into());
+        }
+        match table.host(Some(name)).filter(|it| it.grant.era == now.era) {
+            Some(it) if attached.serial < it.serials.0 => Err(Failure::Unavailable),
+            Some(it) if attached.serial <= it.serials.1 || self.can_write(it) => Ok(it.grant),
+            _ => Ok(now.grant()),
+        }
     }
 
     pub(super) fn connect_host(
         &mut self,
-        now: Now,
+        (now, version): (Now, Version),
         gateway: GatewayId,
         who: &Applicant,
         attached: HostAttachment,
     ) -> Result<(), Failure> {
         let name = who.host.as_deref().map(NameHash::of).ok_or(Fenced::NeedsCertificate)?;
-        let table = self.table.as_ref().ok_or(Failure::Unavailable)?;
-        let revives = mutants::active(Mutant::ReviveHost);
-        if attached.era != now.era && !revives {
-            return Err(Fenced::Promoted.into());
-        }
-        let known = table.host(Some(name)).filter(|it| it.grant.era == now.era);
-        let grant = match known {
-            Some(it) if attached.serial < it.serials.0 => return Err(Failure::Unavailable),
-            Some(it) if attached.serial <= it.serials.1 && !revives => it.grant,
-            Some(it) if self.is_in_good_standing(it) => it.grant,
-            _ => now.grant(),
+        let has_facts = version >= Version::FACTS;
+        let grant = match has_facts {
+            true => self.grant_for(now, name, attached)?,
+            false => self.grant_under_20(now, name, attached)?,
         };
         self.check_applicant(now, who, grant)?;
         if grant == now.grant() {
+            let machines = self.table().host(Some(name)).map(|it| it.machines.clone());
             self.forget_hosts(|it| it.name == name || it.grant.era != now.era);
             if self.table().hosts.len() == SEATS_MAX {
                 return Err(Failure::TooManySeats);
             }
-            let (paths, writes, changes, aborted) = Default::default();
-            let serials = (attached.serial, attached.serial);
-            self.table().hosts.push(Host { name, serials, grant, paths, writes, changes, aborted });
+            let (paths, writes, changes, aborted, floor, oldest_path) = Default::default();
+            let (serials, machines) =
+                ((attached.serial, attached.serial), machines.unwrap_or_default());
+            self.table().hosts.push(Host {
+                name,
+                serials,
+                grant,
+                paths,
+                writes,
+                changes,
+                aborted,
+                floor,
+                oldest_path,
+                machines,
+            });
         }
-        let Host { serials, paths, .. } = self.table().host_mut(Some(name)).expect("it is listed");
-        serials.1 = serials.1.max(attached.serial);
+        let Host { serials, paths, floor, oldest_path, machines, .. } =
+            self.table().host_mut(Some(name)).expect("it is listed");
+        // A gateway that has yet to hear of version 21 must not use an admission up.
+        if attached.lifts.is_some() || !has_facts {
+            serials.1 = serials.1.max(attached.serial);
+        }
+        if let Some(machine) = attached.machine.filter(|_| has_facts)
+            && machines.note(machine, attached.registration)
+        {
+            *oldest_path = now.index;
+        }
+        let is_fenced = grant.number < *floor;
         paths.retain(|it| it.0 != gateway);
         paths.insert(0, (gateway, now.index));
         paths.truncate(GATEWAYS_MAX);
         // It needs its seat before its first write, to answer the roll call after a split.
         if self.is_shared()
+            && !is_fenced
             && let Ok(seat) = self.table().list(SeatId::of_hash(name), who.host.as_deref())
             && seat.source().is_none()
             && seat.floor < grant.number
@@ -240,6 +389,7 @@ impl Fences {
 impl Validate for Host {
     fn validate(&self) -> Validity {
         at_most(self.paths.len(), GATEWAYS_MAX).and(self.grant.number.validate())?;
+        at_most(self.machines.known.len(), MACHINES_MAX).and(self.floor.validate())?;
         self.writes.validate()
     }
 }

@@ -262,6 +262,7 @@ impl Fences {
                 self.anonymous_floor = now;
             }
         }
+        self.follow_for_hosts(now, version, &before);
         if before.access.access == Access::Shared && !self.is_shared() {
             self.seats_mut().end_sharing(version);
         }
@@ -333,7 +334,7 @@ impl Fences {
         gateway: GatewayId,
         token: FencingToken,
     ) -> Result<bool, Failure> {
-        let access = self.check_access(now, token);
+        let access = self.check_access(now, token).and_then(|()| self.check_floor_of_host(token));
         let token = self.for_seats(token).map_err(|it| access.err().unwrap_or(it))?;
         let verdict = access.and_then(|()| match token.authority {
             Authority::Anonymous { since, is_certified } => {
@@ -359,6 +360,7 @@ impl Fences {
     /// the holder is not fenced.
     pub(crate) fn check_unfenced(&self, token: FencingToken) -> Result<(), Failure> {
         let authority = self.for_seats(token)?.authority;
+        self.check_floor_of_host(token)?;
         let Authority::Granted { seat, grant, path } = authority else {
             return (authority.since() >= self.anonymous_floor)
                 .then_some(())
@@ -485,7 +487,7 @@ impl Fences {
             FenceChange::Replies { token, step } => self.step_replies(now, version, token, step),
             FenceChange::Answers { token, ref step } => self.step_answers(now, token, step),
             FenceChange::Connect { ref applicant, attached } => {
-                self.connect_host(now, gateway, applicant, attached)
+                self.connect_host((now, version), gateway, applicant, attached)
             }
             FenceChange::Reserve { token, host_id, change } => {
                 self.reserve(now, gateway, (token, host_id), change)

@@ -234,7 +234,8 @@ impl SeatRules for Table {
     }
 
     fn highest_floor(&self) -> Index {
-        self.all().map(|seat| seat.floor).fold(self.unlisted.floor, Ord::max)
+        let others = self.unlisted.floor.max(self.highest_floor_of_hosts());
+        self.all().map(|seat| seat.floor).fold(others, Ord::max)
     }
 
     fn status(&self) -> Vec<SeatStatus> {

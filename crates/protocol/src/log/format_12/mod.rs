@@ -51,8 +51,7 @@ impl From<FencePolicy> for fence::FencePolicy {
                 takeover: (last.promotions, last.view, last.count),
                 is_from_log: false,
             },
-            presence: Default::default(),
-            resumed: Default::default(),
+            ..Default::default()
         }
     }
 }

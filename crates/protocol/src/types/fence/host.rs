@@ -2,20 +2,38 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::AttachmentEpoch;
+use super::{AttachmentEpoch, NameHash};
 use crate::types::ids::Site;
-use crate::types::position::Era;
+use crate::types::position::{Era, Index};
+use crate::util::since_21;
 
-/// One run of `volume attach` for a registered host. It gets one grant, and never another. That is the
-/// host's present one if it can still write.
+/// What a registered host shows when it opens a path: its registration, and its admission to the volume.
+/// An admission gets it at most one grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostAttachment {
     /// The host's own, whichever gateway it uses.
     pub site: Site,
-    /// A later run has a greater one. Unlike the attachment's epoch, it outlasts a renaming.
+    /// A later admission has a greater one. Unlike the attachment's epoch, it outlasts a renaming.
     pub serial: AttachmentEpoch,
-    /// The group's era at that run. A log that has been promoted may not know that the host has ever connected.
+    /// The group's era at the admission. A log that has been promoted may not know that the host has ever connected.
     pub era: Era,
+    /// Only `volume attach` sets it, to the [last fence](super::FenceStatus::last_fence) that the manager had heard
+    /// of. The admission ends no later one.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub lifts: Option<Index>,
+    /// The revision of the registration under which the host has proved itself.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub registration: u64,
+    /// Stands for the NQN and the host id with which it has connected.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub machine: Option<NameHash>,
+}
+
+impl HostAttachment {
+    /// It has only what version 20 knows.
+    pub fn new(site: Site, serial: AttachmentEpoch, era: Era) -> HostAttachment {
+        HostAttachment { site, serial, era, lifts: None, registration: 0, machine: None }
+    }
 }
 
 /// Who may use a volume while a persistent reservation of this kind is held.

@@ -161,7 +161,8 @@ impl Fenced {
             }
             Fenced::OldPath => "another connection has written with the same grant",
             Fenced::Bound => {
-                "the grant belongs to another host or gateway; get a new one with `twinsite claim`"
+                "the grant belongs to another host or gateway; get a new one with `twinsite claim`, or for a \
+                 registered host whose NQN or host id has changed, with `twinsite volume attach`"
             }
             Fenced::NeedsGrant => {
                 "the volume is exclusive or has a holder, so a writer needs a grant; use the gateway's Unix \

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Client, GrantId, SEATS_MAX};
 use crate::types::ids::newtype;
-use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most, host_name};
+use crate::types::validate::{FENCE_ITEMS_MAX, Validate, Validity, at_most, host_name, require};
 use crate::types::version::Version;
-use crate::util::since_20;
+use crate::util::{since_20, since_21};
 
 newtype! {
     /// Names one attachment of a volume to a host. A later attachment has a greater epoch.
@@ -331,6 +331,12 @@ pub struct FencePolicy {
     /// The latest order to let members write again that have lost a split.
     #[serde(default, with = "since_20")]
     pub resumed: Release,
+    /// For each host that has been registered anew, the revision below which its registrations open nothing.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub registrations: BTreeMap<NameHash, u64>,
+    /// The volume's id for NVMe/TCP. It is set once.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub namespace: Option<u32>,
 }
 
 /// Orders the lists of fenced clients that 0.3 has left. A later one lacks those that have gone since.
@@ -353,6 +359,14 @@ impl FencePolicy {
         self.barred.clear();
     }
 
+    pub fn oldest_registration(&self, host: NameHash) -> u64 {
+        self.registrations.get(&host).copied().unwrap_or_default()
+    }
+
+    pub fn end_registrations_before(&mut self, host: NameHash, revision: u64) {
+        self.registrations.insert(host, revision.max(self.oldest_registration(host)));
+    }
+
     pub fn merge(&mut self, other: &FencePolicy) {
         self.has_detached_host =
             self.needs_certificates_despite(other) || other.needs_certificates_despite(self);
@@ -362,6 +376,10 @@ impl FencePolicy {
         if other.resumed > self.resumed {
             self.resumed = other.resumed.clone();
         }
+        for (host, revision) in &other.registrations {
+            self.end_registrations_before(*host, *revision);
+        }
+        self.namespace = self.namespace.or(other.namespace);
         let order =
             other.release.cmp(&self.release).then(other.barred_as_of.cmp(&self.barred_as_of));
         if order.is_gt() {
@@ -398,7 +416,14 @@ impl Validate for FencePolicy {
             barred_as_of: _,
             presence: _,
             resumed,
+            registrations,
+            namespace,
         } = self;
+        at_most(registrations.len(), FENCE_ITEMS_MAX)?;
+        require(
+            namespace.is_none_or(|it| (1..u32::MAX - 1).contains(&it)),
+            "no namespace has that id",
+        )?;
         at_most(release.grants.len().max(resumed.grants.len()), 2 * (SEATS_MAX + 1))?;
         at_most(barred.len(), FENCE_ITEMS_MAX).and(revoked.validate())?;
         barred.iter().try_for_each(|client| host_name(&client.host))

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, CreateSnapshot, SnapshotState, VolumeView};
+use twinsite_api::admin::{Client, CreateSnapshot, SnapshotState, SnapshotView, VolumeView};
 use twinsite_api::words::NOT_IN_SNAPSHOT;
 use twinsite_extents::{create_private_folder, sync_folder};
 use twinsite_nbd_client::{Export, Gateway};
@@ -51,10 +51,9 @@ pub(super) fn run(
         snapshots.iter().any(|it| it.name == point.snapshot && it.state == SnapshotState::Ready)
             && volumes.iter().filter(|it| point.has(it)).count() == point.volumes.len()
             && point.volumes.values().any(|image| image.extent.end > 0)
-            && !point
-                .volumes
-                .iter()
-                .any(|(name, image)| !image.is_finished && is_newer(gateway, name, &point.snapshot))
+            && !point.volumes.iter().any(|(name, image)| {
+                !image.is_finished && is_newer(gateway, &export(&snapshots, name, &point.snapshot))
+            })
     };
     let resumed = folder.unfinished.as_ref().is_some_and(can_go_on);
     if resumed {
@@ -63,16 +62,26 @@ pub(super) fn run(
         begin(client, gateway, &mut folder, &volumes)?;
     }
     let point = folder.unfinished.clone().expect("it has been begun");
+    let snapshots = client.snapshots(Some(&group))?;
     bar.set_length(point.volumes.values().map(|image| image.extent.size_bytes).sum());
     let mut read_bytes = 0;
     for (volume, image) in &point.volumes {
         let end = bar.position() + image.extent.size_bytes;
         if !image.is_finished {
             bar.set_message(format!("Copying {volume}"));
-            let copied =
-                copy(client, gateway, &mut folder, &point, volume, key.encryptor(volume), &bar);
+            let copied = copy(
+                client,
+                (gateway, &snapshots),
+                &mut folder,
+                &point,
+                volume,
+                key.encryptor(volume),
+                &bar,
+            );
             let unread = copied.as_ref().err().and_then(|error| error.downcast_ref::<Unread>());
-            if unread.is_some_and(|it| is_lost_in(gateway, volume, &point.snapshot, it)) {
+            if unread.is_some_and(|it| {
+                is_lost_in(gateway, volume, &export(&snapshots, volume, &point.snapshot), it)
+            }) {
                 folder.obsolete.extend(folder.unfinished.take().map(|it| it.snapshot));
                 folder.save()?;
                 bail!(
@@ -106,16 +115,29 @@ pub(super) fn run(
     folder.save().map(|()| updated)
 }
 
+/// The name of a volume's export in one of the group's `snapshots`. Over TCP that needs the id.
+fn export(snapshots: &[SnapshotView], volume: &Name, snapshot: &Name) -> String {
+    match snapshots.iter().find(|it| it.name == *snapshot).and_then(|it| it.id.as_ref()) {
+        Some(id) => format!("{volume}@{snapshot}~{id}"),
+        None => format!("{volume}@{snapshot}"),
+    }
+}
+
 /// Whether the snapshot fails again where the volume can be read. An outage would fail both.
-fn is_lost_in(gateway: &Gateway, volume: &Name, snapshot: &Name, Unread(ranges): &Unread) -> bool {
+fn is_lost_in(
+    gateway: &Gateway,
+    volume: &Name,
+    in_snapshot: &str,
+    Unread(ranges): &Unread,
+) -> bool {
     let read = |export: &str| gateway.open(export).map(|mut it| it.read(ranges).is_ok()).ok();
     let has_volume = || read(volume.as_str()) == Some(true);
-    has_volume() && read(&format!("{volume}@{snapshot}")) == Some(false) && has_volume()
+    has_volume() && read(in_snapshot) == Some(false) && has_volume()
 }
 
 /// Whether the volume that has this name now was created after the snapshot.
-fn is_newer(gateway: &Gateway, volume: &Name, snapshot: &Name) -> bool {
-    let opened = gateway.open(&format!("{volume}@{snapshot}"));
+fn is_newer(gateway: &Gateway, in_snapshot: &str) -> bool {
+    let opened = gateway.open(in_snapshot);
     opened.is_err_and(|error| error.root_cause().to_string().contains(NOT_IN_SNAPSHOT))
 }
 
@@ -166,9 +188,11 @@ fn begin(
         &CreateSnapshot { name: snapshot.clone(), locked_until: None },
     )?;
     let point = folder.unfinished.as_mut().expect("it has just been begun");
+    let snapshots = client.snapshots(Some(&folder.group))?;
     // A volume may have been created since they were listed.
     for volume in served_volumes(client, &folder.group)? {
-        if !point.volumes.contains_key(&volume.name) && !is_newer(gateway, &volume.name, &snapshot)
+        if !point.volumes.contains_key(&volume.name)
+            && !is_newer(gateway, &export(&snapshots, &volume.name, &snapshot))
         {
             point.volumes.extend([image(&volume)]);
             point.ids.insert(volume.name, volume.id);
@@ -195,16 +219,15 @@ fn delete_obsolete(client: &Client, folder: &Folder) -> Result<Vec<Name>> {
 /// Returns how many bytes it has read.
 fn copy(
     client: &Client,
-    gateway: &Gateway,
+    (gateway, snapshots): (&Gateway, &[SnapshotView]),
     folder: &mut Folder,
     point: &Point,
     volume: &Name,
     cipher: Cipher,
     bar: &ProgressBar,
 ) -> Result<u64> {
-    let export = format!("{volume}@{}", point.snapshot);
-    let source = gateway.open(&export)?;
-    let (base, mut changes) = changes(gateway, folder, point, volume).unzip();
+    let source = gateway.open(&export(snapshots, volume, &point.snapshot))?;
+    let (base, mut changes) = changes((gateway, snapshots), folder, point, volume).unzip();
     ensure!(point.has(&client.volume(volume)?), "another volume has taken its name");
     let (path, mut image) =
         (folder.path.join(image_name(point.number, volume)), point.volumes[volume]);
@@ -252,7 +275,7 @@ fn copy(
 /// The volume at the last point, and what has changed since. The folder and that point's snapshot must
 /// both still have the volume, under the same name.
 fn changes(
-    gateway: &Gateway,
+    (gateway, snapshots): (&Gateway, &[SnapshotView]),
     folder: &Folder,
     point: &Point,
     volume: &Name,
@@ -261,8 +284,9 @@ fn changes(
     let has_base = ids.get(volume) == point.ids.get(volume)
         && folder.chain(*number, volume).len() < CHAIN_MAX
         && folder.is_sound(volume);
-    let base = has_base.then(|| gateway.open(&format!("{volume}@{snapshot}")).ok())??;
-    let changes = gateway.open_changes(&format!("{volume}@{}", point.snapshot), snapshot.as_str());
+    let base = has_base.then(|| gateway.open(&export(snapshots, volume, snapshot)).ok())??;
+    let changes =
+        gateway.open_changes(&export(snapshots, volume, &point.snapshot), snapshot.as_str());
     Some((base, changes.ok()?))
 }
 

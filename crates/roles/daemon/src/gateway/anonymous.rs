@@ -1,4 +1,5 @@
-//! Decides whether a client may write over TCP by a volume's plain name, and so without a grant.
+//! Decides whether a client may write over TCP by a volume's plain name, and so without a grant, and
+//! whether it may read a snapshot by a name that has no id.
 
 use std::sync::Arc;
 
@@ -37,6 +38,11 @@ impl AnonymousRule {
     pub(super) fn permit(&self) -> Option<Permit> {
         let is_upgrading = || self.in_force.known().is_some_and(|it| it < Version::TAGGED);
         self.setting.unwrap_or_else(is_upgrading).then(|| self.permit.clone())
+    }
+
+    /// Whether a client that the gateway cannot recognise may read a snapshot by its name alone.
+    pub(super) fn allows_snapshots_without_ids(&self) -> bool {
+        self.setting == Some(true) || self.in_force.known().is_some_and(|it| it < Version::FACTS)
     }
 
     pub(super) fn report(&self) -> AnonymousWrites {

@@ -25,6 +25,7 @@ mod listen;
 mod nbd;
 mod nvme;
 mod points;
+mod readers;
 mod reception;
 mod records;
 mod saved;
@@ -57,6 +58,7 @@ use self::directory::Volumes;
 use self::lane::{Own, Setup};
 use self::listen::{ExportAcl, Sockets};
 use self::points::{Appender, PointsFile};
+use self::readers::Readers;
 use self::reception::Reception;
 use self::records::{FolderPast, Records};
 use self::saver::Saver;
@@ -120,6 +122,7 @@ async fn serve(
     });
     // Every file is read before any is written, in case one has an unknown format.
     let cuts = checksummed::load(&settings.dir.join(saved::CUTS), &format_12::CUTS)?;
+    let readers = Arc::new(Readers::load(&settings.dir, in_force.clone())?);
     settings.socket().map(|it| points::own_spare(it, settings.id)).transpose()?;
     let (points_file, points, old_rings) = PointsFile::open(&settings.dir, settings.socket())?;
     let (tls, acl) = (listen::tls(&settings, &credential), ExportAcl::new(&settings, &credential));
@@ -204,6 +207,7 @@ async fn serve(
         acl,
         anonymous,
         records,
+        readers,
         owners,
         lanes,
         in_force,

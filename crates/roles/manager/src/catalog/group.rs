@@ -174,7 +174,7 @@ pub(crate) struct Volume {
     /// Its id for NVMe/TCP. See [`crate::rules::nvme`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub namespace: Option<u32>,
-    /// For those of its `hosts` that are registered.
+    /// For those of its `hosts` that are registered, or may be. See [`crate::rules::admissions`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub admissions: BTreeMap<Name, Admission>,
 }

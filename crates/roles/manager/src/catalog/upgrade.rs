@@ -64,6 +64,8 @@ impl From<OldPolicy> for FencePolicy {
         let in_force = takeover.filter(|it| it.unfence_requests >= unfence_requests);
         let fenced = in_force.into_iter().flat_map(|it| it.fenced);
         FencePolicy {
+            registrations: Default::default(),
+            namespace: None,
             resumed: Default::default(),
             revoked,
             access: AccessSetting { epoch, access },

@@ -272,7 +272,11 @@ fn check(records: &[Record]) -> Result<(), String> {
         match record {
             Record::Group(group) => {
                 group.check().map_err(|why| format!("group {} is invalid: {why}", group.name))?;
-                let mut ids = group.volumes.iter().filter_map(|it| it.namespace);
+                let mut ids = group
+                    .volumes
+                    .iter()
+                    .flat_map(|it| [it.namespace, it.fence.namespace])
+                    .flatten();
                 if group.last_namespace >= 1 << 31
                     || ids.any(|it| it == 0 || it > group.last_namespace)
                 {
@@ -310,7 +314,7 @@ fn check(records: &[Record]) -> Result<(), String> {
                 return Err(format!("the removal of node {} is out of range", node.name));
             }
             Record::Node(node) => drop(node.name.parse::<Name>().map_err(|why| why.to_string())?),
-            Record::Host(name, Registration { revision, host }) => {
+            Record::Host(name, Registration { revision, host, .. }) => {
                 let invalid = |why| format!("host {name} is invalid: {why}");
                 host.iter().try_for_each(super::registrations::check).map_err(invalid)?;
                 if !can_rise(*revision) {
@@ -350,11 +354,14 @@ fn fence_counters(volume: &Volume) -> impl Iterator<Item = u64> {
         barred_as_of: _,
         presence: _,
         resumed,
+        registrations,
+        namespace: _,
     } = &volume.fence;
     let attachments = volume.hosts.values().map(|epoch| epoch.0);
     [revoked.bound().0, access.epoch.0, release.serial.max(resumed.serial)]
         .into_iter()
         .chain(attachments)
+        .chain(registrations.values().copied())
 }
 
 fn refusal(reason: String) -> Error {

@@ -90,7 +90,7 @@ fn plan(state: &State, name: &Name, change: &HostSetChange) -> Result<(Vec<Edit>
                 for host in &named.hosts {
                     let is_attached = volume.hosts.contains_key(host);
                     if attaches(change) {
-                        attachments::attach(state, volume, host);
+                        attachments::pair(state, group.id, volume, host);
                         effect.counts.made += u64::from(!is_attached);
                     } else if before.covers(group.id)
                         && before.hosts.contains(host)

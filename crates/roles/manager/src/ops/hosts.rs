@@ -20,6 +20,7 @@ use super::{await_service, inspect, reason, record};
 use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
+use crate::rules::health::GroupHealth;
 use crate::rules::{attachments, fences, gateways, nvme};
 use crate::state::{REPORT_TTL, State};
 
@@ -29,19 +30,34 @@ pub(crate) async fn attach(
     host: Name,
     Attach { unheard }: Attach,
 ) -> Result<VolumeView, Error> {
-    let unheard = unheard || nvme::host(&manager.state(), &host).is_some();
+    let is_registered = nvme::host(&manager.state(), &host).is_some();
+    let unheard = unheard || is_registered;
     if let Some(gateway) = gateways::misspelt_as(&manager.state(), &host).filter(|_| !unheard) {
         return Err(Error::MisspeltHost { host, gateway });
     }
     let event = format!("volume {name} attached to {host}");
     let attach = move |state: &State, volume: &mut Volume| {
-        attachments::attach(state, volume, &host);
+        attachments::attach(state, state.wanted.volume(&volume.name)?.0, volume, &host);
         Ok(())
     };
     let _fast_reports = manager.request_fast_reports();
+    if is_registered {
+        await_report(&manager, &name).await;
+    }
     let group = change(&manager, only(&name), attach, event).await?;
     await_attachments(&manager, &[group], |volume| *volume == name).await?;
     inspect::volume(&manager.state(), &name)
+}
+
+/// An admission lifts only the fences that the manager has heard of. A group that does not serve adds none.
+async fn await_report(manager: &Manager, name: &Name) {
+    let began = manager.now();
+    let is_heard = |state: &State| {
+        let Ok((group, volume)) = state.wanted.volume(name) else { return Some(()) };
+        let is_down = state.now > began + REPORT_TTL && !GroupHealth::of(state, group).serves();
+        (is_down || fences::is_reported_since(state, group, volume.spec.shard, began)).then_some(())
+    };
+    manager.wait_until(manager.command_timeout() / 2, is_heard).await;
 }
 
 /// Waits until the gateways know the attachments of the volumes that `is_ours` selects.

@@ -1,19 +1,22 @@
 //! Registers the hosts that use NVMe/TCP.
 
+use std::collections::HashSet;
+
 use twinsite_api::Name;
 use twinsite_api::admin::{HostAccess, HostView, RegisterHost};
 use twinsite_api::sync::{HostProof, RegisteredHost, Registration, portals_for};
 use twinsite_nvme::Nqn;
 use twinsite_nvme::auth::Secret;
+use twinsite_protocol::types::fence::NameHash;
 use twinsite_protocol::types::version::Version;
 
 use super::record;
-use super::volumes::await_gateways;
+use super::volumes::{await_commit, await_gateways};
 use crate::catalog::{Edit, Group, Record};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{gateways, nvme};
+use crate::rules::{admissions, gateways, nvme};
 use crate::state::State;
 
 /// Every gateway stores them all.
@@ -38,7 +41,7 @@ pub(crate) fn access(state: &State, name: &Name) -> Result<HostAccess, Error> {
     Ok(HostAccess { host: view(name, host), secret, portals })
 }
 
-pub(super) fn check(RegisteredHost { nqn, site: _, proof }: &RegisteredHost) -> Result<(), String> {
+pub(crate) fn check(RegisteredHost { nqn, site: _, proof }: &RegisteredHost) -> Result<(), String> {
     if nqn.parse::<Nqn>().map_err(|why| why.to_string())?.is_discovery() {
         return Err(
             "that NQN is the discovery subsystem's; see /etc/nvme/hostnqn on the host".into()
@@ -98,7 +101,7 @@ pub(crate) async fn register(
         ))
     };
     commit(&manager, plan).await?;
-    // Volumes may have been attached to the name beforehand.
+    // Volumes may have been attached to the name beforehand, and their logs must end its earlier registrations.
     let complete = |state: &State| {
         Ok((
             state
@@ -111,7 +114,21 @@ pub(crate) async fn register(
         ))
     };
     commit(&manager, complete).await?;
+    await_logs(&manager, &name).await?;
     access(&manager.state(), &name)
+}
+
+/// Until then, a gateway that is out of reach lets the host in by its old proof.
+async fn await_logs(manager: &Manager, name: &Name) -> Result<(), Error> {
+    let (mut groups, mut volumes, hash) = (Vec::new(), HashSet::new(), NameHash::of(name.as_str()));
+    for group in manager.state().wanted.groups() {
+        let mut told =
+            group.live_volumes().filter(|it| it.fence.registrations.contains_key(&hash)).peekable();
+        groups.extend(told.peek().map(|_| group.id));
+        volumes.extend(told.map(|it| it.name.clone()));
+    }
+    let _fast_reports = manager.request_fast_reports();
+    await_commit(manager, &groups, |it| volumes.contains(it)).await
 }
 
 /// A gateway that is out of reach would go on admitting the host. So it must have been detached, which
@@ -136,9 +153,16 @@ pub(crate) async fn unregister(manager: Manager, name: Name) -> Result<(), Error
 
 /// The revision follows the clock, so that it exceeds those which the catalog has lost.
 fn revised(state: &State, name: &Name, host: Option<RegisteredHost>) -> Edit {
-    let next = state.registrations.get(name).map_or(0, |it| it.revision + 1);
-    let revision = next.max(clock::wall_time().0);
-    Edit::Put(Record::Host(name.clone(), Registration { revision, host }))
+    let known = state.registrations.get(name).map(|it| it.revision);
+    let logged = admissions::logged_revisions(state).remove(&NameHash::of(name.as_str()));
+    let revision = known.max(logged).map_or(0, |it| it + 1).max(clock::wall_time().0);
+    // A catalog that was lost may have had the host, and then the gateways have kept its attachments.
+    let is_attached = || {
+        state.wanted.groups().flat_map(Group::live_volumes).any(|it| it.hosts.contains_key(name))
+    };
+    let may_replace =
+        state.versions.in_force.get() >= Version::FACTS && (known.is_some() || is_attached());
+    Edit::Put(Record::Host(name.clone(), Registration { revision, host, may_replace }))
 }
 
 /// The plan also returns the event to record, if any.

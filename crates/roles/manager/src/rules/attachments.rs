@@ -6,14 +6,24 @@ use twinsite_api::Name;
 use twinsite_protocol::types::fence::{NameHash, Revocations};
 use twinsite_protocol::types::ids::{GroupId, Peer, Site};
 
+use super::admissions;
 use super::scopes::Bearer;
 use crate::catalog::{Group, HostSet, Volume};
 use crate::state::State;
 
-pub(crate) fn attach(state: &State, volume: &mut Volume, host: &Name) {
+/// Does what `volume attach` does, which alone lets a registered host write again after its grant has ended.
+pub(crate) fn attach(state: &State, group: &Group, volume: &mut Volume, host: &Name) {
+    pair(state, group.id, volume, host);
+    admissions::readmit(state, group, volume, host);
+}
+
+/// Attaches `host` unless it is attached already.
+pub(crate) fn pair(state: &State, group: GroupId, volume: &mut Volume, host: &Name) {
     follow_gateways(state, volume, host);
-    volume.attach(host.clone());
-    super::nvme::readmit(state, volume, host);
+    if !volume.hosts.contains_key(host) {
+        volume.attach(host.clone());
+        admissions::pair(state, group, volume, host);
+    }
 }
 
 /// Returns false if `host` is neither attached nor being detached.
@@ -103,20 +113,23 @@ pub(crate) fn current(state: &State, set: &HostSet) -> HostSet {
 }
 
 /// The sets as new volumes inherit them.
-pub(crate) struct Inheritance(Vec<HostSet>);
+pub(crate) struct Inheritance<'a>(&'a State, Vec<HostSet>);
 
-impl Inheritance {
-    pub(crate) fn of(state: &State) -> Inheritance {
-        Inheritance(state.host_sets.values().map(|set| current(state, set)).collect())
+impl Inheritance<'_> {
+    pub(crate) fn of(state: &State) -> Inheritance<'_> {
+        Inheritance(state, state.host_sets.values().map(|set| current(state, set)).collect())
     }
 
-    /// A deleted volume does not return to a host that was detached from it.
+    /// A deleted volume does not return to a host that was detached from it, and admits no host anew.
     pub(crate) fn pass_to(&self, group: GroupId, volume: &mut Volume) {
-        for host in hosts_of_sets(&self.0, group) {
+        for host in hosts_of_sets(&self.1, group) {
             let was_attached =
                 volume.deleted.as_ref().is_none_or(|it| it.reattached.contains(host));
             if was_attached || !volume.was_ever_detached_from(host) {
                 volume.attach(host.clone());
+                if volume.deleted.is_none() {
+                    admissions::pair(self.0, group, volume, host);
+                }
             }
         }
     }

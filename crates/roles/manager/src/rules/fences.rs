@@ -99,7 +99,7 @@ pub(crate) fn edited<E>(
 /// Gives `changed` a new revision if its fences differ from those of `before`. A record that is not
 /// known to be current keeps its revision. Nodes with that same revision still take the fences, and
 /// nodes with a newer layout are not overridden.
-fn revised(state: &State, before: &Group, changed: Group) -> Group {
+pub(super) fn revised(state: &State, before: &Group, changed: Group) -> Group {
     let has_changed = changed.layout().fences != before.layout().fences;
     if has_changed && revisions::is_current(state, before) {
         revisions::raised(&changed)

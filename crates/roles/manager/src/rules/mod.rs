@@ -1,5 +1,6 @@
 //! The manager's decisions, as functions of its state. None of them does I/O.
 
+pub(crate) mod admissions;
 pub(crate) mod attachments;
 pub(crate) mod balancing;
 pub(crate) mod capacity;

@@ -1,16 +1,14 @@
-//! Gives volumes the ids of their namespaces, admits registered hosts to them, and keeps the list of the gateways' portals.
+//! Gives volumes the ids of their namespaces, and keeps the list of the gateways' portals.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use twinsite_api::Name;
-use twinsite_api::sync::{Admission, Portal, Portals, RegisteredHost};
-use twinsite_protocol::types::fence::AttachmentEpoch;
-use twinsite_protocol::types::ids::{GroupId, Peer};
-use twinsite_protocol::types::position::Era;
+use twinsite_api::sync::{Portal, Portals, RegisteredHost};
+use twinsite_protocol::types::ids::Peer;
 use twinsite_protocol::types::scope::Scope;
 use twinsite_protocol::types::version::Version;
 
-use super::gateways;
+use super::{admissions, fences, gateways};
 use crate::catalog::{Edit, Group, Record, Volume};
 use crate::state::State;
 
@@ -20,87 +18,75 @@ pub(crate) fn host<'a>(state: &'a State, name: &Name) -> Option<&'a RegisteredHo
 
 /// Completes every group that is about to be saved, whatever has given it new volumes or hosts.
 pub(crate) fn complete_groups(state: &State, edits: &mut [Edit]) {
-    let may_number = may_number(state);
     for edit in edits {
         if let Edit::Put(Record::Group(group)) = edit {
-            complete(state, group, may_number);
+            complete(state, group);
         }
     }
 }
 
-/// Returns the group with the ids and the admissions that it lacks, if there are any.
+/// Returns the group with what its namespaces and its registered hosts lack, if anything.
 pub(crate) fn completed(state: &State, group: &Group) -> Option<Group> {
-    let lacks_any = |it: &Volume| {
-        unadmitted(state, it).next().is_some() || it.namespace.is_none() && may_number(state)
+    let logs_ids = logs_ids(state);
+    let is_complete = |it: &Volume| {
+        let is_numbered =
+            it.namespace.is_some() && (it.fence.namespace == it.namespace || !logs_ids);
+        is_numbered && admissions::is_complete(state, it)
     };
-    let mut next = group.volumes.iter().any(lacks_any).then(|| group.clone())?;
-    complete(state, &mut next, may_number(state));
-    Some(next)
+    let mut next = (!group.volumes.iter().all(is_complete)).then(|| group.clone())?;
+    complete(state, &mut next);
+    (next != *group).then(|| fences::revised(state, group, next))
 }
 
-fn complete(state: &State, group: &mut Group, may_number: bool) {
-    if may_number {
-        number(state, group);
-    }
-    let era = era_of(state, group.id);
-    for volume in &mut group.volumes {
-        volume.admissions.retain(|host, _| volume.hosts.contains_key(host));
-        let new = unadmitted(state, volume)
-            .map(|(host, &serial)| (host.clone(), Admission { serial, era }));
-        volume.admissions.extend(Vec::from_iter(new));
-    }
+fn complete(state: &State, group: &mut Group) {
+    number(state, group);
+    group.volumes.iter_mut().for_each(|it| admissions::complete(state, it));
 }
 
-/// A host would see half of a draft, and keep it open, so that it could never get its name.
-fn is_for(state: &State, volume: &Volume, name: &Name) -> bool {
-    host(state, name).is_some() && !volume.name.is_draft()
+fn logs_ids(state: &State) -> bool {
+    state.versions.in_force.get() >= Version::FACTS
 }
 
-fn unadmitted<'a>(
-    state: &State,
-    volume: &'a Volume,
-) -> impl Iterator<Item = (&'a Name, &'a AttachmentEpoch)> {
-    volume
-        .hosts
-        .iter()
-        .filter(|(name, _)| is_for(state, volume, name) && !volume.admissions.contains_key(*name))
-}
-
-/// To attach a registered host again lets it write again after its grant has ended.
-pub(super) fn readmit(state: &State, volume: &mut Volume, name: &Name) {
-    if let Ok((group, _)) = state.wanted.volume(&volume.name)
-        && is_for(state, volume, name)
-    {
-        let next = volume.admissions.get(name).map_or(0, |it| it.serial.0.saturating_add(1));
-        let serial = volume.next_epoch().max(AttachmentEpoch(next));
-        volume.admissions.insert(name.clone(), Admission { serial, era: era_of(state, group.id) });
-    }
-}
-
-fn era_of(state: &State, group: GroupId) -> Era {
-    state.config(group).map_or(Era(0), |it| it.era)
-}
-
-/// The gateways remember the ids that the catalog has lost.
-fn may_number(state: &State) -> bool {
+/// Only the gateways remember the ids of purged volumes, and those that no log has yet.
+fn have_gateways_answered(state: &State) -> bool {
     let mut gateways = state.reports.gateways(state.now);
-    state.versions.in_force.get() >= Version::TAGGED
+    !state.directories.are_unknown()
         && gateways.all(|(id, is_heard)| !is_heard || state.directories.has_answered(id))
 }
 
+/// A volume has the id that its log has. It gets one only once its shard has confirmed it, and so would have said that.
 fn number(state: &State, group: &mut Group) {
     let remembered = HashMap::<_, _>::from_iter(state.directories.namespaces(group.id));
+    let logged = fences::statuses(state, group)
+        .into_iter()
+        .filter_map(|(id, it)| Some((id, it.policy.namespace?)));
+    let mut logged = HashMap::<_, _>::from_iter(logged);
+    for volume in &group.volumes {
+        volume
+            .fence
+            .namespace
+            .into_iter()
+            .for_each(|id| _ = logged.entry(volume.spec.id).or_insert(id));
+    }
     let own = group.volumes.iter().filter_map(|it| it.namespace);
-    let mut last = own.chain(remembered.values().copied()).fold(group.last_namespace, u32::max);
-    let mut taken = HashSet::new();
+    let known = own.chain(remembered.values().chain(logged.values()).copied());
+    let mut last = known.fold(group.last_namespace, u32::max);
+    let mut taken = HashSet::<_>::from_iter(logged.values().copied());
     // A volume from a backup may have the id of one that has been created since.
     for volume in &mut group.volumes {
-        volume.namespace.take_if(|id| !taken.insert(*id));
+        let unlogged = || volume.namespace.filter(|id| taken.insert(*id));
+        volume.namespace = logged.get(&volume.spec.id).copied().or_else(unlogged);
     }
-    for volume in group.volumes.iter_mut().filter(|it| it.namespace.is_none()) {
-        let former = remembered.get(&volume.spec.id).copied().filter(|id| taken.insert(*id));
-        last += u32::from(former.is_none());
-        volume.namespace = Some(former.unwrap_or(last));
+    let may_number = have_gateways_answered(state);
+    for volume in group.volumes.iter_mut().filter(|it| !it.unconfirmed) {
+        if volume.namespace.is_none() && may_number {
+            let former = remembered.get(&volume.spec.id).copied().filter(|id| taken.insert(*id));
+            last += u32::from(former.is_none());
+            volume.namespace = Some(former.unwrap_or(last));
+        }
+        if logs_ids(state) {
+            volume.fence.namespace = volume.namespace;
+        }
     }
     group.last_namespace = last;
 }

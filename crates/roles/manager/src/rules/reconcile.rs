@@ -25,6 +25,7 @@ pub(crate) fn edits(state: &State) -> Vec<Edit> {
         .chain(versions::edits(state))
         .chain(gateways::edit(state))
         .chain(nvme::portals(state))
+        .chain(super::admissions::recover_registrations(state))
         .chain(encryption::edit(state))
         .chain(last_known_states(state))
         .chain(state.history.edits())

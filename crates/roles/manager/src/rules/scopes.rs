@@ -218,7 +218,7 @@ mod tests {
         let is_told = |name: &str| {
             let order = GatewayOrder::Host(
                 name.parse().unwrap(),
-                Registration { revision: 1, host: host.clone() },
+                Registration { revision: 1, host: host.clone(), may_replace: false },
             );
             Bearer::new(&state(), ID).fit(order.clone()) == order
         };

@@ -4,6 +4,8 @@ use twinsite_protocol::gateway::{VolumeAddress, Voucher};
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::fence::GrantId;
 use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::layout::VolumeSpec;
+use twinsite_protocol::types::position::Index;
 use twinsite_protocol::types::status::{ReplicaState, ReplicaStatus};
 
 use crate::catalog::Group;
@@ -34,6 +36,13 @@ pub(crate) fn vouch(state: &State, address: VolumeAddress, now: Moment) -> Optio
     Some(Voucher { size, is_sure, last_fence: last_fence(group, config, &copies, id) })
 }
 
+/// The last entry that is known to have fenced a writer of the volume, in its group's present era.
+pub(super) fn last_fence_of(state: &State, group: &Group, volume: VolumeSpec) -> Index {
+    let copies = state.reports.copies(group).map(|copy| copy.status);
+    let copies = Vec::from_iter(copies.filter(|it| it.placement.shard == volume.shard));
+    state.config(group.id).map_or(Index(0), |it| last_fence(group, it, &copies, volume.id).number)
+}
+
 fn is_current(copy: &ReplicaStatus, config: &Config) -> bool {
     copy.state != ReplicaState::Out && copy.config.as_ref().is_some_and(|it| it.era == config.era)
 }
@@ -55,7 +64,6 @@ mod tests {
     use twinsite_protocol::types::fence::FenceStatus;
     use twinsite_protocol::types::ids::{NodeId, ShardIndex, Site};
     use twinsite_protocol::types::layout::Placement;
-    use twinsite_protocol::types::position::Index;
     use twinsite_protocol::types::snapshot::{
         RollbackOrder, SnapshotId, SnapshotMark, SnapshotOrder,
     };

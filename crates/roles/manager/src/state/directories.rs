@@ -4,13 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use twinsite_api::Name;
-use twinsite_api::sync::{Listing, NamespaceIds};
+use twinsite_api::sync::{Admission, Listing, NamespaceIds, Registration};
 use twinsite_protocol::types::fence::{AttachmentEpoch, Detachment, NameHash, Revocations};
 use twinsite_protocol::types::ids::{GatewayId, GroupId, GroupKey, VolumeId};
 use twinsite_protocol::types::scope::Pass;
 
 use super::State;
 use super::wanted::Wanted;
+use crate::ops::registrations;
 use crate::rules::scopes::Bearer;
 
 /// No attachment with this epoch or a higher one is adopted. Detachments raise the epoch, and a
@@ -35,6 +36,9 @@ pub(crate) struct Directories {
     revoked: BTreeMap<GatewayId, HashMap<VolumeId, Revocations>>,
     /// From the same answers, the ids of namespaces that the catalog lacked.
     namespaces: BTreeMap<GatewayId, NamespaceIds>,
+    /// From the same answers, the admissions and the registrations that were newer than the catalog's.
+    admissions: HashMap<VolumeId, BTreeMap<Name, BTreeMap<GatewayId, Admission>>>,
+    registrations: BTreeMap<GatewayId, BTreeMap<Name, Registration>>,
 }
 
 /// The same entries, by volume.
@@ -67,6 +71,7 @@ impl Directories {
             return;
         }
         self.hear_namespaces(gateway, ids, wanted);
+        self.hear_admissions(gateway, &all, wanted);
         let revoked = all.iter().filter(|(_, it)| it.revoked != Revocations::default());
         let revoked = revoked.map(|(_, it)| (it.address.volume, it.revoked.clone()));
         self.revoked.insert(gateway, revoked.collect());
@@ -87,6 +92,57 @@ impl Directories {
         }
         self.unlisted.insert(gateway, unlisted);
         self.attached.extend((!attached.is_empty()).then_some((gateway, attached)));
+    }
+
+    fn hear_admissions(&mut self, gateway: GatewayId, all: &[(Name, Listing)], wanted: &Wanted) {
+        self.admissions
+            .values_mut()
+            .flat_map(BTreeMap::values_mut)
+            .for_each(|it| _ = it.remove(&gateway));
+        let volumes = wanted.groups().flat_map(|group| &group.volumes);
+        let listed = HashMap::<_, _>::from_iter(volumes.map(|it| (it.spec.id, &it.admissions)));
+        for (_, Listing { address, admissions, .. }) in all {
+            for (host, admission) in admissions {
+                let own = listed
+                    .get(&address.volume)
+                    .and_then(|it| it.get(host))
+                    .copied()
+                    .unwrap_or_default();
+                if own.serial < admission.serial && admission.serial < EPOCH_BOUND {
+                    let hosts = self.admissions.entry(address.volume).or_default();
+                    hosts.entry(host.clone()).or_default().insert(gateway, *admission);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn admissions(
+        &self,
+        volume: VolumeId,
+        host: &Name,
+    ) -> impl Iterator<Item = (GatewayId, Admission)> {
+        let all = self.admissions.get(&volume).and_then(|it| it.get(host));
+        all.into_iter().flatten().map(|(gateway, admission)| (*gateway, *admission))
+    }
+
+    /// It must come before [`Directories::hear`].
+    pub(super) fn hear_registrations(
+        &mut self,
+        gateway: GatewayId,
+        mut all: BTreeMap<Name, Registration>,
+        own: &BTreeMap<Name, Registration>,
+    ) {
+        all.retain(|name, it| {
+            let is_valid = it.host.as_ref().is_some_and(|it| registrations::check(it).is_ok());
+            is_valid && own.get(name).is_none_or(|own| own.revision < it.revision)
+        });
+        if !self.has_answered(gateway) {
+            self.registrations.insert(gateway, all);
+        }
+    }
+
+    pub(crate) fn registrations(&self) -> impl Iterator<Item = (GatewayId, &Name, &Registration)> {
+        self.registrations.iter().flat_map(|(id, all)| all.iter().map(|(name, it)| (*id, name, it)))
     }
 
     fn hear_namespaces(&mut self, gateway: GatewayId, mut all: NamespaceIds, wanted: &Wanted) {

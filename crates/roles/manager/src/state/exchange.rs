@@ -192,6 +192,11 @@ impl Role for Gateways {
         let mut has_other_portal = false;
         if let Some(Report { gathered_after, full, body }) = call.report {
             if full {
+                state.directories.hear_registrations(
+                    call.id,
+                    body.registrations,
+                    &state.registrations,
+                );
                 state.directories.hear(call.id, body.directory, body.namespaces, &state.wanted);
             }
             if gathered_after.manager == state.run {

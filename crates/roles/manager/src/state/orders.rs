@@ -4,7 +4,7 @@
 //! Promotions, and orders to read or discard diverged extents, exist only in memory while their
 //! command runs.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use twinsite_api::Name;
 use twinsite_api::sync::wire::{GatewayOrder, NodeOrder, WitnessOrder};
@@ -121,7 +121,12 @@ impl Orders {
                 limits: VolumeLimits { own: volume.limit, group: group.limit },
                 logged_name: volume.fence.presence.named,
                 namespace: volume.namespace.map(|id| Namespace { id, size }),
-                admissions: volume.admissions.clone(),
+                // A host would see half of a draft, and keep it open, so that it could never get its name.
+                admissions: if volume.name.is_draft() {
+                    BTreeMap::new()
+                } else {
+                    volume.admissions.clone()
+                },
                 pass: None,
             };
             let order = match self.is_listed(group.id, shard) && volume.former_names.is_empty() {

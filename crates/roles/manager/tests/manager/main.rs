@@ -18,6 +18,7 @@ mod raw;
 mod renames;
 mod resync;
 mod roles;
+mod stale_hosts;
 mod succession;
 mod unlisted;
 mod versions;

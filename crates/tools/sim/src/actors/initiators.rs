@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use twinsite_protocol::gateway::{ConnectionId, Identity, Tag};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
-use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, HostAttachment};
+use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, HostAttachment, NameHash};
 use twinsite_protocol::types::ids::{GatewayId, Peer, Site, VolumeId};
 use twinsite_protocol::types::outcome::{Failure, Outcome};
+use twinsite_protocol::types::position::Index;
 
 use super::clients::draw_hot_extent;
 use super::registrants::Registrants;
@@ -145,8 +146,11 @@ impl Initiators {
         self.writes.retain(|_, it| it.host != at);
         let serial = AttachmentEpoch(attachment.map_or(0, |it| it.0.serial.0 + 1));
         let era = evidence.membership(evidence.history.volume(VOLUME).address.group).newest().era;
-        self.hosts[at].attachment =
-            Some((HostAttachment { site: Site::BOTH[at], serial, era }, world.now));
+        // The operator has heard of every fence.
+        let (lifts, machine) = (Some(Index(u64::MAX)), Some(NameHash(at as u64)));
+        let attached =
+            HostAttachment { lifts, machine, ..HostAttachment::new(Site::BOTH[at], serial, era) };
+        self.hosts[at].attachment = Some((attached, world.now));
     }
 
     /// To the checks each path is a guest, which is as old as the attachment.

@@ -33,7 +33,7 @@ impl Run {
 
     fn connect(&mut self, path: usize) {
         let (host, (serial, era, is_certified)) = (PATHS[path].0, Default::default());
-        let attached = HostAttachment { site: Site::A, serial, era };
+        let attached = HostAttachment::new(Site::A, serial, era);
         let identity = Identity::Host { attached, host_id: [host; 16], keep_alive: ms(2000) };
         let attachment = Attachment::Host(AttachmentEpoch(u64::MAX), Default::default());
         let host = Some(format!("host-{host}"));

@@ -105,7 +105,7 @@ impl Run {
     fn connect(&mut self, host: Option<usize>, gateway: u64) {
         let (serial, era, is_certified, attachment) = Default::default();
         let (identity, attachment) = host.map_or((Identity::Anonymous, attachment), |it| {
-            let attached = HostAttachment { site: Site::BOTH[it % 2], serial, era };
+            let attached = HostAttachment::new(Site::BOTH[it % 2], serial, era);
             let attachment = Attachment::Host(AttachmentEpoch(u64::MAX), Default::default());
             (Identity::Host { attached, host_id: [it as u8; 16], keep_alive: ms(2000) }, attachment)
         });

@@ -99,3 +99,37 @@ fn the_name_that_is_printed_for_a_snapshot_never_opens_a_namesake() {
     let misspelt = Host::start(&lab, Way::Anonymous, "a", "v@gold~1");
     assert!(misspelt.try_connect().is_err_and(|it| it.contains("not a snapshot's id")));
 }
+
+#[test]
+fn a_reader_over_tcp_never_moves_to_a_namesake_unnoticed() {
+    let lab = lab_with("auto");
+    let take = |seed| {
+        writer(&lab, Way::Anonymous, "a", seed);
+        lab.admin("snapshot create gold --group g").succeeds()
+    };
+    let replace = |seed| {
+        lab.admin("snapshot delete gold --group g").succeeds();
+        take(seed)
+    };
+    take(1);
+    let host = Host::start(&lab, Way::Anonymous, "a", "v@gold");
+    let mut connection = host.connect();
+    expect_block(&mut connection, 1);
+    disconnect(connection);
+    replace(2);
+    eventually("the gateway knows that the first reader is done", || {
+        host.try_connect().map(disconnect).is_ok()
+    });
+
+    let mut connection = host.connect();
+    expect_block(&mut connection, 2);
+    restart_gateway(&lab, "a");
+    let said = replace(3);
+    assert!(host.try_connect().is_err_and(|it| it.contains("an earlier snapshot of that name")));
+
+    leave_the_lab(&lab, "");
+    assert!(host.try_connect().is_err_and(|it| it.contains("needs its id")));
+    let name = said.trim().trim_end_matches('.').split_once("VOLUME").unwrap().1;
+    expect_block(&mut Host::start(&lab, Way::Anonymous, "a", &format!("v{name}")).connect(), 3);
+    expect_block(&mut Host::start(&lab, Way::Process, "a", "v@gold").connect(), 3);
+}

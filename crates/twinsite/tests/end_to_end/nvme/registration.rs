@@ -128,3 +128,46 @@ fn a_host_that_gets_every_new_volume_gets_a_copy_once_that_is_whole() {
         assert_eq!((path.read(), path.write(2)), (1, Status::SUCCESS), "{volume}");
     }
 }
+
+#[test]
+fn a_gateway_that_has_missed_a_growth_names_the_present_size() {
+    let lab = Lab::with_volume("1MiB");
+    let host = register(&lab, "db", "a", "");
+    attach(&lab, "v", "db");
+    let [asking, writing] = &mut [(); 2].map(|()| Path::open(&lab, "b", &host, "v"));
+    assert_eq!((asking.write(1), writing.write(2)), (Status::SUCCESS, Status::SUCCESS));
+    lab.control("cut b-gateway-0 manager-0").succeeds();
+    lab.admin("volume grow v --size 2MiB").succeeds();
+
+    // A host sends a command again after any error of a path.
+    let settled = |ask: &mut dyn FnMut() -> Status| {
+        let mut last = Status::PATH_ERROR;
+        eventually("a command is not bounced", || {
+            last = ask();
+            ![Status::PATH_ERROR, Status::PATH_INACCESSIBLE].contains(&last)
+        });
+        last
+    };
+    let mut size = 0;
+    settled(&mut || status(asking.admin.namespace(asking.id).map(|it| size = it.unwrap().size)));
+    assert_eq!(size, 2 * MIB);
+    let mut write_at = |at| settled(&mut || status(writing.io.write(writing.id, at, block(3))));
+    assert_eq!([write_at(MIB), write_at(2 * MIB)], [Status::SUCCESS, Status::OUT_OF_RANGE]);
+}
+
+#[test]
+fn only_one_machine_writes_under_a_hosts_name() {
+    let lab = Lab::with_volume("1MiB");
+    let host = register(&lab, "db", "a", "");
+    attach(&lab, "v", "db");
+    let mut old = Path::open(&lab, "b", &host, "v");
+    assert_eq!(old.write(1), Status::SUCCESS);
+    let twin = Host { id: [7; 16], ..host };
+    assert_eq!(Path::open(&lab, "a", &twin, "v").write(2), Status::RESERVATION_CONFLICT);
+
+    lab.control("cut b-gateway-0 manager-0").succeeds();
+    let successor = register(&lab, "db", "a", "--new-secret");
+    assert_eq!(old.write(3), Status::PATH_INACCESSIBLE);
+    let mut new = Path::open(&lab, "a", &successor, "v");
+    assert_eq!((new.read(), new.write(4)), (1, Status::SUCCESS));
+}

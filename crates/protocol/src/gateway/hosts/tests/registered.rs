@@ -13,7 +13,7 @@ impl Fixture {
     }
 
     fn open_path_with(&mut self, host: u8, site: Site, keep_alive: Duration) -> ConnectionId {
-        let attached = HostAttachment { site, serial: Default::default(), era: Default::default() };
+        let attached = HostAttachment::new(site, Default::default(), Default::default());
         self.connect(Identity::Host { attached, host_id: [host; 16], keep_alive })
     }
 

@@ -27,7 +27,21 @@ impl Attached {
     pub(super) fn now(shard: &Shard, name: &'static str) -> Attached {
         let (serial, era) = (AttachmentEpoch(shard.now().0), shard.log.end().view.era);
         let heard = shard.policy().revoked.last_detachment(NameHash::of(name));
-        Attached { name, attached: HostAttachment { site: Site::A, serial, era }, heard }
+        let status = shard.log.fences().get(&VOLUME).and_then(Fences::status).unwrap_or_default();
+        let (lifts, machine) = (Some(status.last_fence), Some(NameHash(1)));
+        let attached =
+            HostAttachment { lifts, machine, ..HostAttachment::new(Site::A, serial, era) };
+        Attached { name, attached, heard }
+    }
+
+    /// The same admission, as another machine or registration shows it.
+    fn shown_by(self, machine: u64, registration: u64) -> Attached {
+        let machine = Some(NameHash(machine));
+        Attached { attached: HostAttachment { machine, registration, ..self.attached }, ..self }
+    }
+
+    fn write(self, shard: &mut Shard) -> Result<(), Failure> {
+        self.connect(shard)?.write(shard)
     }
 
     pub(super) fn connect(self, shard: &mut Shard) -> Result<Path, Failure> {
@@ -82,6 +96,13 @@ fn refused(reason: Fenced) -> Result<(), Failure> {
 fn detach(shard: &mut Shard, name: &str) {
     let mut policy = shard.policy();
     policy.revoked.add_detachment(NameHash::of(name));
+    shard.follow(policy);
+}
+
+fn release(shard: &mut Shard) {
+    let mut policy = shard.policy();
+    let holders = shard.status().seats.into_iter().filter_map(|it| it.holder);
+    policy.add_release(holders.map(|it| it.grant).collect());
     shard.follow(policy);
 }
 
@@ -200,10 +221,75 @@ fn to_attach_a_host_again_disturbs_none_of_its_paths_and_vouches_only_once() {
             refused(Fenced::Replaced)
         );
         Path::first(&mut shard, "one").write(&mut shard).unwrap();
+        assert_eq!(old.write(&mut shard), Err(Failure::Unavailable));
+        // A gateway that has missed the last admission serves its grant by a new path.
+        assert_eq!(second.write(&mut shard), Ok(()));
+    }
+}
+
+#[test]
+fn a_released_host_stays_out_however_the_access_changes() {
+    use Access::{Auto, Shared};
+    for accesses in [
+        [Auto, Auto, Shared],
+        [Auto, Shared, Shared],
+        [Shared, Shared, Auto],
+        [Shared, Auto, Shared],
+    ] {
+        let mut shard = Shard::new(accesses[0]);
+        let one = Attached::now(&shard, "one");
+        let path = one.connect(&mut shard).unwrap();
+        path.write(&mut shard).unwrap();
+        shard.set_access(accesses[1]);
+        release(&mut shard);
+        shard.set_access(accesses[2]);
         assert_eq!(
-            [old.write(&mut shard), second.connect(&mut shard).map(drop)],
-            [Err(Failure::Unavailable); 2]
+            [path.write(&mut shard), one.write(&mut shard)],
+            [refused(Fenced::Replaced); 2],
+            "{accesses:?}"
         );
+        Path::first(&mut shard, "one").write(&mut shard).unwrap();
+    }
+}
+
+#[test]
+fn an_admission_lifts_only_the_fences_that_it_names() {
+    let mut shard = Shard::new(Access::Auto);
+    Path::first(&mut shard, "one").write(&mut shard).unwrap();
+    let early = Attached::now(&shard, "one");
+    release(&mut shard);
+    let now = Attached::now(&shard, "one");
+    let pairing = Attached { attached: HostAttachment { lifts: None, ..now.attached }, ..now };
+    assert_eq!(
+        [early.write(&mut shard), pairing.write(&mut shard)],
+        [refused(Fenced::Replaced); 2]
+    );
+    assert_eq!(now.write(&mut shard), Ok(()));
+}
+
+#[test]
+fn a_grant_serves_one_machine_at_a_time() {
+    for access in [Access::Auto, Access::Shared] {
+        let mut shard = Shard::new(access);
+        let one = Attached::now(&shard, "one");
+        let old = one.connect(&mut shard).unwrap();
+        old.write(&mut shard).unwrap();
+        assert_eq!(one.shown_by(2, 0).write(&mut shard), refused(Fenced::Bound));
+
+        let mut policy = shard.policy();
+        policy.end_registrations_before(NameHash::of("one"), 5);
+        shard.follow(policy);
+        assert_eq!(
+            [old.write(&mut shard), old.read(&shard), one.write(&mut shard)],
+            [Err(Failure::Unavailable); 3]
+        );
+        let new = one.shown_by(2, 5).connect(&mut shard).unwrap();
+        new.write(&mut shard).unwrap();
+
+        // The first machine has old caches, so no registration brings it back.
+        assert_eq!(one.shown_by(1, 6).write(&mut shard), refused(Fenced::Bound));
+        Attached::now(&shard, "one").shown_by(1, 6).write(&mut shard).unwrap();
+        assert_eq!(new.write(&mut shard), Err(Failure::Unavailable));
     }
 }
 

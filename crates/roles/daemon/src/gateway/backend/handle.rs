@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use twinsite_net::{clock, spawn_on_lane};
@@ -19,6 +20,7 @@ use super::Backend;
 use super::listings::listing_of;
 use super::machine::SharedMachine;
 use crate::gateway::directory::Volumes;
+use crate::gateway::readers::Reader;
 use crate::gateway::records::{Key, Recorder};
 
 /// The connections that the state machine knows of.
@@ -40,6 +42,8 @@ pub(in crate::gateway) struct Target {
     pub purpose: Purpose,
     /// Set if the client may write without a grant.
     pub _permit: Option<crate::gateway::anonymous::Permit>,
+    /// Set if only its address keeps the client from a later snapshot of the same name.
+    pub reader: Option<Arc<Reader>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +51,8 @@ pub(in crate::gateway) enum Purpose {
     Use,
     /// The gateway tells the log that a process has ended or is idle, which needs no attachment.
     Departure,
+    /// The gateway asks for the volume's size, on behalf of a host that cannot be told later that it was wrong.
+    Size,
 }
 
 /// What the state machine's effects on a connection need.
@@ -161,12 +167,16 @@ impl Connection {
                 None => volumes.voucher(this.target.address).await,
                 Some(_) => None,
             };
+            let voucher = voucher.filter(|it| it.is_sure || this.target.purpose != Purpose::Size);
             this.tell(HostEvent::Vouched(voucher));
         });
     }
 
     /// Most clients show only the error's number, so the first refusal goes into the gateway's log.
     pub(super) fn note_failure(&self, failure: Failure) {
+        if failure == Failure::OutOfRange {
+            self.target.reader.iter().for_each(|it| it.end());
+        }
         if matches!(
             failure,
             Failure::Fenced(_) | Failure::InDoubt | Failure::Outgrown | Failure::OutOfScope
@@ -198,6 +208,20 @@ impl Handle {
     /// Its host has closed it. See [`Recorder::note_closed`].
     pub(in crate::gateway) fn note_closed(&self, is_farewell: bool) {
         self.connection.recorder.iter().for_each(|it| it.note_closed(is_farewell));
+        let Target { reader: Some(reader), address, snapshot, .. } = &self.connection.target else {
+            return;
+        };
+        // One that is cut off after its snapshot has gone may be about to reconnect.
+        let is_listed = || {
+            self.volumes
+                .current()
+                .snapshots_of(address.group)
+                .iter()
+                .any(|it| Some(it.1) == *snapshot)
+        };
+        if is_farewell || is_listed() {
+            reader.end();
+        }
     }
 }
 

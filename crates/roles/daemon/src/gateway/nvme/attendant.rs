@@ -10,12 +10,13 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use twinsite_api::Name;
 use twinsite_api::sync::RegisteredHost;
-use twinsite_nvme::target::Connect;
+use twinsite_nvme::target::{Connect, Ticket};
 use twinsite_protocol::gateway::Identity;
+use twinsite_protocol::types::fence::{HostAttachment, NameHash};
 use twinsite_protocol::types::ids::Lane;
 
 use super::ShardId;
-use super::controller::{Controller, Sizes};
+use super::controller::Controller;
 use super::exposure::{Entitlement, Exposure, Namespaces};
 use super::front_end::{Arrival, Nvme};
 use super::sockets::SocketId;
@@ -37,10 +38,7 @@ pub(super) struct Caller {
 }
 
 impl Caller {
-    pub(super) fn target(
-        &self,
-        Entitlement { volume, address, attachment, .. }: &Entitlement,
-    ) -> Target {
+    fn target(&self, Entitlement { volume, address, attachment, .. }: &Entitlement) -> Target {
         Target {
             name: volume.to_string(),
             address: *address,
@@ -51,6 +49,7 @@ impl Caller {
             attachment: *attachment,
             purpose: Purpose::Use,
             _permit: None,
+            reader: None,
         }
     }
 }
@@ -59,17 +58,21 @@ impl Caller {
 pub(super) async fn attend(
     backend: Rc<Backend>,
     arrival: Arrival,
-    (caller, namespaces, sizes): (Caller, Namespaces, Sizes),
+    (caller, namespaces): (Caller, Namespaces),
     exposure: watch::Receiver<Arc<Exposure>>,
 ) {
     let (connect, (summons, summoned)) = (arrival.connect.clone(), watch::channel(()));
     let controller =
-        connect.controller.is_none().then(|| Controller::new(&caller, &namespaces, sizes, summons));
+        connect.controller.is_none().then(|| Controller::new(&caller, &namespaces, summons));
     if let Some(admin) =
         backend.with_front_end(|it: &mut Nvme| it.accept(arrival, &caller, controller))
     {
         let attendant = Attendant { backend, caller, connect, admin };
-        tokio::join!(attendant.follow(exposure, summoned.clone()), attendant.open_paths(summoned));
+        tokio::join!(
+            attendant.follow(exposure, summoned.clone()),
+            attendant.open_paths(summoned.clone()),
+            attendant.ask_sizes(summoned)
+        );
     }
 }
 
@@ -128,9 +131,38 @@ impl Attendant {
         }
     }
 
+    async fn ask_sizes(&self, mut summoned: watch::Receiver<()>) {
+        while summoned.changed().await.is_ok() {
+            let due = self.with(|it| it.sizes.begin()).unwrap_or_default();
+            join_all(due.into_iter().map(|(id, tickets)| self.ask_size(id, tickets))).await;
+            if self.with(|it| it.sizes.has_denied_any()) == Some(true) {
+                sleep(PROBE_PERIOD).await;
+                summoned.mark_changed();
+            }
+        }
+    }
+
+    async fn ask_size(&self, id: u32, tickets: Vec<Ticket>) {
+        let size = match self.with(|it| it.entitlement(id)).flatten() {
+            Some(it) => {
+                let target = Target { purpose: Purpose::Size, ..self.caller.target(&it) };
+                let answer = self.backend.connect(&target, Identity::Anonymous, None).await;
+                answer.ok().map(|(_, accepted)| accepted.size)
+            }
+            // The namespace has gone, and the host is told that.
+            None => Some(0),
+        };
+        self.with(|it| {
+            it.grow(id, size.unwrap_or(0));
+            it.sizes.end(id, tickets, size.is_some());
+        });
+    }
+
     async fn open(&self, id: u32, entitlement: Entitlement) {
+        let Connect { host, host_id, .. } = &self.connect;
+        let machine = Some(NameHash::of(&format!("{host} {:032x}", u128::from_be_bytes(*host_id))));
         let identity = Identity::Host {
-            attached: entitlement.attached,
+            attached: HostAttachment { machine, ..entitlement.attached },
             host_id: self.connect.host_id,
             keep_alive: self.connect.keep_alive,
         };

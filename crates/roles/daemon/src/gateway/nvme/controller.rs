@@ -3,7 +3,6 @@
 //! A command that changes anything is admitted first. The gateway then fixes its mark, and only after that
 //! is the host asked for the data. The log's rule for late writes depends on that order.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +19,7 @@ use super::attendant::Caller;
 use super::exposure::{Entitlement, Namespaces};
 use super::front_end::{Nvme, Running};
 use super::path::{Path, State, Waiting};
+use super::sizes::SizeQuestions;
 use super::sockets::SocketId;
 use super::{ShardId, translate};
 use crate::gateway::backend::{Fetch, Handle, Intake};
@@ -32,9 +32,6 @@ const OWED_MAX: u64 = 2 << 20;
 
 /// A command that comes so long after the shard has refused its host has the shard asked again.
 const REFUSAL_TIME: Duration = Duration::from_secs(1);
-
-/// In bytes, by the ids of the namespaces.
-pub(super) type Sizes = BTreeMap<u32, u64>;
 
 pub(super) struct Controller {
     pub(super) shard: ShardId,
@@ -58,7 +55,8 @@ pub(super) struct Controller {
     pub(super) checks: Vec<(CheckId, u32, u64)>,
     /// Those that need an echo, each with its path and the count of pulses that is one.
     pub(super) echoes: Vec<(CheckId, u32, u64)>,
-    /// It tells the attendant of paths to open. Dropping it ends that.
+    pub(super) sizes: SizeQuestions,
+    /// It tells the attendant of paths to open, and of sizes to ask for. Dropping it ends that.
     summons: watch::Sender<()>,
 }
 
@@ -84,7 +82,6 @@ impl Controller {
     pub(super) fn new(
         caller: &Caller,
         namespaces: &Namespaces,
-        sizes: Sizes,
         summons: watch::Sender<()>,
     ) -> Controller {
         let (queue, io, paths, active, fetching, owed, failed, closed, is_view_old, checks) =
@@ -105,10 +102,10 @@ impl Controller {
             is_view_old,
             checks,
             echoes: Vec::new(),
+            sizes: SizeQuestions::default(),
             summons,
         };
         controller.expose(namespaces);
-        sizes.into_iter().for_each(|(id, size)| controller.grow(id, size));
         controller
     }
 
@@ -125,6 +122,7 @@ impl Controller {
         Arc::new(View {
             namespaces: self.paths.iter().map(namespace).collect(),
             access,
+            sizes_may_lag: true,
             portals: Vec::new(),
         })
     }
@@ -136,6 +134,7 @@ impl Controller {
         {
             subsystem.set_view(id, self.view());
         }
+        self.sizes.settle(subsystem, |it| it.controller_of(self.queue?));
         self.failed.drain(..).for_each(|(ticket, status)| subsystem.complete(ticket, Err(status)));
     }
 
@@ -180,7 +179,16 @@ impl Controller {
         }
     }
 
-    fn grow(&mut self, id: u32, size: u64) {
+    pub(super) fn ask_size(&mut self, id: u32, ticket: Ticket) {
+        self.sizes.add(id, ticket);
+        self.summons.send_replace(());
+    }
+
+    pub(super) fn entitlement(&self, id: u32) -> Option<Entitlement> {
+        Some(self.paths.get(&id)?.entitlement.clone())
+    }
+
+    pub(super) fn grow(&mut self, id: u32, size: u64) {
         if let Some(path) = self.paths.get_mut(&id).filter(|it| it.size < size) {
             (path.size, self.is_view_old) = (size, true);
         }

@@ -8,7 +8,7 @@ use twinsite_api::sync::{Directory, HostProof, Portals, RegisteredHost};
 use twinsite_nvme::Nqn;
 use twinsite_nvme::target::NAMESPACES_MAX;
 use twinsite_protocol::gateway::VolumeAddress;
-use twinsite_protocol::types::fence::{Attachment, HostAttachment, NameHash};
+use twinsite_protocol::types::fence::{Attachment, HostAttachment};
 
 use super::ShardId;
 
@@ -49,20 +49,12 @@ impl Exposure {
         let mut subsystems = HashMap::<&Name, BTreeMap<ShardId, Namespaces>>::new();
         for (volume, listing) in &directory.volumes {
             let (Some(namespace), address) = (listing.namespace, listing.address) else { continue };
-            for (name, admission) in &listing.admissions {
-                let host = directory.nvme.hosts.get(name).and_then(|it| it.host.as_ref());
-                let Some((host, &epoch)) = host.zip(listing.hosts.get(name)) else { continue };
-                let heard = listing.revoked.last_detachment(NameHash::of(name.as_str()));
-                let entitlement = Entitlement {
-                    volume: volume.clone(),
-                    address,
-                    attachment: Attachment::Host(epoch, heard),
-                    attached: HostAttachment {
-                        site: host.site,
-                        serial: admission.serial,
-                        era: admission.era,
-                    },
+            for name in listing.admissions.keys() {
+                let Some((attachment, attached)) = directory.nvme.entitlement(listing, name) else {
+                    continue;
                 };
+                let entitlement =
+                    Entitlement { volume: volume.clone(), address, attachment, attached };
                 let namespaces = subsystems.entry(name).or_default();
                 let namespaces = namespaces.entry((address.group, address.shard)).or_default();
                 namespaces.insert(namespace.id, Exposed { entitlement, size: namespace.size });

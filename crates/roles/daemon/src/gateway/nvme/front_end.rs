@@ -236,6 +236,9 @@ impl Nvme {
                 (Some(Event::Failed(ticket)), Some(it)) => {
                     it.take_payload((ticket, None), subsystem, intake)
                 }
+                (Some(Event::SizeNeeded { ticket, namespace }), Some(it)) => {
+                    it.ask_size(namespace, ticket)
+                }
                 (Some(_), None) => unreachable!("a controller's queues end with it"),
             }
         }

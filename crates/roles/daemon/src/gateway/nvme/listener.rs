@@ -1,35 +1,29 @@
 //! Accepts sockets, finds out which host calls for which subsystem, and sends each to its lane.
 
-use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::cell::Cell;
 use std::io;
 use std::net::SocketAddr;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
-use twinsite_api::Name;
 use twinsite_api::sync::{HostProof, shard_of_subsystem};
 use twinsite_handshakes::{Handshakes, Slot};
 use twinsite_identity::Revoked;
 use twinsite_nvme::auth::Secrets;
 use twinsite_nvme::pdu::Link;
 use twinsite_nvme::target::{Connect, Greeting, Refusal, TICK};
-use twinsite_protocol::gateway::Identity;
 use twinsite_protocol::types::ids::{GatewayId, Site};
-use twinsite_protocol::types::outcome::Failure;
 
 use super::attendant::{self, Caller};
-use super::controller::Sizes;
 use super::exposure::{Exposure, Namespaces};
 use super::front_end::Arrival;
-use super::{ShardId, discovery, sockets};
+use super::{discovery, sockets};
 use crate::gateway::reception::Reception;
 
 /// The pause after `accept` fails, as it does when file descriptors run out.
@@ -45,16 +39,12 @@ const WARNING_PERIOD: Duration = Duration::from_secs(1);
 const ID_RANGES: u16 = 63;
 const IDS_IN_RANGE: u16 = 1 << 10;
 
-/// When a shard was last asked for the sizes of a host's namespaces, and what came of it.
-type Survey = Mutex<Option<(Instant, Option<Sizes>)>>;
-
 pub(in crate::gateway) struct Listener {
     reception: Rc<Reception>,
     revoked: Revoked,
     id: GatewayId,
     site: Site,
     exposure: watch::Sender<Arc<Exposure>>,
-    surveys: RefCell<HashMap<(Name, ShardId), Weak<Survey>>>,
     warned_at: Cell<Option<Instant>>,
 }
 
@@ -71,9 +61,8 @@ impl Listener {
         (id, site): (GatewayId, Site),
     ) {
         let exposure = watch::Sender::new(Arc::new(Exposure::of(&reception.volumes.current())));
-        let (surveys, warned_at) = Default::default();
-        let listener =
-            Rc::new(Listener { reception, revoked, id, site, exposure, surveys, warned_at });
+        let warned_at = Cell::default();
+        let listener = Rc::new(Listener { reception, revoked, id, site, exposure, warned_at });
         spawn_local(listener.clone().follow_directory());
         spawn_local(listener.accept(socket));
     }
@@ -133,25 +122,14 @@ impl Listener {
                     .await;
             }
             Ok(Destination::Lane(caller, secrets, namespaces)) => {
-                let sizes = match connect.controller {
-                    None => self.sizes(&caller, &namespaces).await,
-                    Some(_) => Some(Sizes::new()),
-                };
-                if let Some(sizes) = sizes {
-                    let controller_ids = self.controller_ids(stream.local_addr()?);
-                    let stream = stream.into_std()?;
-                    let arrival =
-                        Arrival { stream, greeting, connect, secrets, slot, controller_ids };
-                    let exposure = self.exposure.subscribe();
-                    self.reception.lanes[usize::from(caller.lane.0)].spawn(move |backend| {
-                        attendant::attend(backend, arrival, (caller, namespaces, sizes), exposure)
-                    });
-                    return Ok(());
-                }
-                (
-                    Refusal::Busy,
-                    "neither a current copy nor the manager says how large its volumes are",
-                )
+                let controller_ids = self.controller_ids(stream.local_addr()?);
+                let stream = stream.into_std()?;
+                let arrival = Arrival { stream, greeting, connect, secrets, slot, controller_ids };
+                let exposure = self.exposure.subscribe();
+                self.reception.lanes[usize::from(caller.lane.0)].spawn(move |backend| {
+                    attendant::attend(backend, arrival, (caller, namespaces), exposure)
+                });
+                return Ok(());
             }
             Err(refusal) => refusal,
         };
@@ -209,34 +187,6 @@ impl Listener {
         let caller =
             Caller { name, is_near: registered.site == self.site, registered, peer, shard, lane };
         Ok(Destination::Lane(caller, secrets, namespaces))
-    }
-
-    /// Linux would shrink a device to the size that an old directory has, so the shard is asked. Callers
-    /// that come meanwhile share the next question, since they have proved nothing yet.
-    async fn sizes(&self, caller: &Caller, namespaces: &Namespaces) -> Option<Sizes> {
-        let (arrived, key) = (Instant::now(), (caller.name.clone(), caller.shard));
-        let survey = {
-            let surveys = &mut *self.surveys.borrow_mut();
-            surveys.retain(|_, it| it.strong_count() > 0);
-            let survey = surveys.get(&key).and_then(Weak::upgrade).unwrap_or_default();
-            surveys.insert(key, Rc::downgrade(&survey));
-            survey
-        };
-        let mut last = survey.lock().await;
-        if last.as_ref().is_none_or(|(began, _)| *began <= arrived) {
-            let (began, lane) = (Instant::now(), &self.reception.lanes[usize::from(caller.lane.0)]);
-            let sizes = try_join_all(namespaces.iter().map(async |(id, it)| {
-                match lane.connect(caller.target(&it.entitlement), Identity::Anonymous, None).await
-                {
-                    Ok((_, accepted)) => Ok((*id, accepted.size)),
-                    Err(Failure::Unavailable) => Err(()),
-                    // Its commands will fail too.
-                    Err(_) => Ok((*id, it.size)),
-                }
-            }));
-            *last = Some((began, sizes.await.ok().map(Sizes::from_iter)));
-        }
-        last.as_ref()?.1.clone()
     }
 
     /// Linux refuses a path whose controller has the id of another in the subsystem.

@@ -13,6 +13,7 @@ mod exposure;
 mod front_end;
 mod listener;
 mod path;
+mod sizes;
 mod sockets;
 mod translate;
 

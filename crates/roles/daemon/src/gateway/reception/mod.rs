@@ -24,6 +24,7 @@ use super::anonymous::AnonymousRule;
 use super::backend::{Berth, Inbox, Purpose, Target};
 use super::directory::Volumes;
 use super::listen::ExportAcl;
+use super::readers::Readers;
 use super::records::{Recorder, Records};
 
 pub(super) struct Reception {
@@ -33,6 +34,7 @@ pub(super) struct Reception {
     pub(super) anonymous: Arc<AnonymousRule>,
     /// A gateway has them if it listens on a Unix socket.
     pub(super) records: Option<Rc<Records>>,
+    pub(super) readers: Arc<Readers>,
     pub(super) owners: RefCell<Owners>,
     pub(super) lanes: Vec<Inbox>,
     pub(super) in_force: InForce,
@@ -69,6 +71,7 @@ impl Reception {
             attachment: self.acl.attachment(&listing, host),
             purpose,
             _permit: None,
+            reader: None,
         })
     }
 

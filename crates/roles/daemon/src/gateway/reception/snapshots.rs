@@ -1,7 +1,9 @@
 //! Opens the read-only export `VOLUME@SNAPSHOT[~ID]`, for whoever may use the volume.
 //!
 //! A client that reconnects must not get a later snapshot of the same name. The id sees to that, and on the
-//! Unix socket so does the record of the process.
+//! Unix socket so does the record of the process. A gateway that serves anonymous clients goes by their addresses.
+
+use std::sync::Arc;
 
 use twinsite_api::words::NOT_IN_SNAPSHOT;
 use twinsite_nbd::{Bitmap, Caller, Export, Origin, Refusal};
@@ -13,6 +15,7 @@ use twinsite_protocol::types::snapshot::SnapshotId;
 use super::Reception;
 use super::handshake::{refusal, unrecorded};
 use crate::gateway::backend::{Berth, Purpose, Target};
+use crate::gateway::readers::Unadmitted;
 use crate::gateway::records::{Recorder, Standing};
 
 const NO_SUCH_SNAPSHOT: &str =
@@ -20,6 +23,10 @@ const NO_SUCH_SNAPSHOT: &str =
 const NAME_REUSED: &str = "the snapshot that this program was reading by that name has been deleted; \
     to read the new one, restart the program";
 const FORGOTTEN: &str = "this program is older than the gateway's records; restart it, or use a name with the snapshot's id";
+const NEEDS_ID: &str = "over TCP a snapshot needs its id, as in VOLUME@SNAPSHOT~ID, or a client that reconnects \
+    could get a later one of that name; `twinsite snapshot create` and `twinsite snapshot list --json` show it";
+const MAY_BE_RETURNING: &str = "a client at this address was reading an earlier snapshot of that name, and this may \
+    be the same client; use VOLUME@SNAPSHOT~ID, with the id from `twinsite snapshot list --json`";
 const BAD_ID: &str =
     "what follows the ~ is not a snapshot's id; `twinsite snapshot list --json` shows those";
 const GIVEN_UP: &str = "a promotion has given that snapshot up";
@@ -52,6 +59,10 @@ impl Reception {
         };
         let snapshot = self.volumes.find_snapshot(target.address, name, id).await;
         snapshot.ok_or_else(|| Refusal::Other(NO_SUCH_SNAPSHOT.into()))?;
+        let is_recognised = id.is_some() || matches!(caller.origin, Origin::Unix(Some(_)));
+        if !is_recognised && !self.anonymous.allows_snapshots_without_ids() {
+            return Err(Refusal::Other(NEEDS_ID.into()));
+        }
         Ok(Target { snapshot, ..target })
     }
 
@@ -86,11 +97,25 @@ impl Reception {
         caller: Caller<'_>,
     ) -> Result<Export<Berth>, Refusal> {
         let target = self.resolve_snapshot(name, caller).await?;
-        let (Origin::Unix(Some(process)), false) = (caller.origin, name.1.contains('~')) else {
+        if name.1.contains('~') {
             return self.connect_to_snapshot(&target, None).await;
-        };
-        let key = (process, format!("{}@{}", name.0, name.1));
+        }
+        let export = format!("{}@{}", name.0, name.1);
         let volume = target.snapshot.expect("it has been found").image_of(target.address.volume);
+        let Origin::Unix(Some(process)) = caller.origin else {
+            let address = caller.origin.address().map(|it| it.to_canonical());
+            let reader = match self.readers.admit((address, export), volume).await {
+                Ok(reader) => Arc::new(reader),
+                Err(Unadmitted::Namesake) => return Err(Refusal::Other(MAY_BE_RETURNING.into())),
+                Err(Unadmitted::Unrecorded(error)) => {
+                    tracing::error!(%error, "cannot keep a record of a snapshot's reader");
+                    return Err(Refusal::Other(NEEDS_ID.into()));
+                }
+            };
+            let target = Target { reader: Some(reader.clone()), ..target };
+            return self.connect_to_snapshot(&target, None).await.inspect_err(|_| reader.end());
+        };
+        let key = (process, export);
         match self.records().standing(&key) {
             Standing::Recorded(it) if it.grant.volume != volume => {
                 return Err(Refusal::Other(NAME_REUSED.into()));

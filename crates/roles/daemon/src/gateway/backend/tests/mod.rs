@@ -146,6 +146,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
             volumes,
             acl,
             records: None,
+            readers: Default::default(),
             owners,
             lanes: vec![inbox],
             in_force: Default::default(),

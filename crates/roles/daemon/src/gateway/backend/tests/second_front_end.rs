@@ -123,6 +123,7 @@ impl Scene {
             let address = self.backend.volumes.current().volumes[*name].address;
             let target = Target {
                 _permit: None,
+                reader: None,
                 name: name.to_string(),
                 address,
                 snapshot: None,
