@@ -31,9 +31,9 @@ const clocks = () => [Date.now(), performance.now()];
 const ageMs = () => Math.max(...clocks().map((now, index) => now - shownFrom[index]));
 
 function takeTokenFromAddress() {
-  const token = session.remembered("token");
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) session.signIn(token);
-  session.remember("token", "");
+  history.replaceState(null, "", location.pathname);
   refresh();
 }
 

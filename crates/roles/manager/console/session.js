@@ -1,15 +1,14 @@
-// The token, and the choices that the address keeps through a reload.
+// The token, and the choices that the tab keeps through a reload.
 
-const inAddress = () => new URLSearchParams(location.hash.slice(1));
+/** A link that is opened in a new tab brings its choice along. */
+const linked = new URLSearchParams(location.hash.slice(1));
 
-export const remembered = (name) => inAddress().get(name) ?? "";
+export const remembered = (name) => linked.get(name) ?? sessionStorage.getItem(`choice:${name}`) ?? "";
 
-/** An empty value leaves the address. */
+/** An empty value is forgotten. The address cannot keep it, because a browser ignores changes of that which come too quickly. */
 export function remember(name, value) {
-  const all = inAddress();
-  if (value) all.set(name, value);
-  else all.delete(name);
-  history.replaceState(null, "", location.pathname + (all.size ? `#${all}` : ""));
+  if (value) sessionStorage.setItem(`choice:${name}`, value);
+  else sessionStorage.removeItem(`choice:${name}`);
 }
 
 /** Takes a token, or a whole address that has one. It is kept for this tab only. Unlike a cookie, it goes to no other port and with no forged request. */
@@ -17,7 +16,7 @@ export function signIn(text) {
   sessionStorage.token = text.trim().replace(/^.*#token=/, "");
 }
 
-export const signOut = () => delete sessionStorage.token;
+export const signOut = () => sessionStorage.clear();
 export const isSignedIn = () => sessionStorage.token !== undefined;
 
 /** A token that no header could carry is refused as a wrong one is. */

@@ -190,8 +190,9 @@ fn no_key_token_or_restart_makes_the_old_or_the_unknown_look_well() {
     assert_eq!(page.evaluate(in_view), true);
     lab.control("resume manager-0").succeeds();
     page.wait_for("#pulse", "Live");
-    page.type_into("#search", "far");
-    page.evaluate("location.reload()");
+    // A key that is held down comes more often than a browser lets a page change its address.
+    page.type_into("#search", &format!("{}far", "x\u{e003}".repeat(120)));
+    page.reload();
     page.wait_for("#rows", "fares");
     assert_eq!(page.evaluate("document.querySelector('#search').value"), "far");
 

@@ -1,6 +1,9 @@
 //! Headless Chromium, by way of WebDriver.
 
+use std::net::SocketAddr;
+
 use serde_json::{Value, json};
+use socket2::{Domain, Socket, Type};
 
 use super::web::{Server, agent};
 use super::{Lab, PATIENCE, eventually};
@@ -13,8 +16,12 @@ pub(crate) struct Browser {
 impl Browser {
     pub(crate) fn start(lab: &Lab) -> Browser {
         // Left to itself it takes a port that is free for IPv6, and ends if a connection has that for IPv4.
-        let free = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
-        let mut program = lab.run("chromedriver", &format!("--port={free}"));
+        // This socket does not listen, so it keeps the port from all but a program that asks for it by number.
+        let reserved = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        reserved.set_reuse_address(true).unwrap();
+        reserved.bind(&SocketAddr::from(([0, 0, 0, 0], 0)).into()).unwrap();
+        let port = reserved.local_addr().unwrap().as_socket().unwrap().port();
+        let mut program = lab.run("chromedriver", &format!("--port={port}"));
         let driver =
             Server::start(&mut program, &lab.path("chromedriver.log"), "successfully on port ");
         let mut args = vec![
@@ -41,6 +48,11 @@ impl Browser {
 
     pub(crate) fn open(&self, url: &str) {
         self.order("url", json!({"url": url}));
+    }
+
+    /// Returns once the new page has loaded.
+    pub(crate) fn reload(&self) {
+        self.order("refresh", json!({}));
     }
 
     pub(crate) fn resize(&self, width: u32, height: u32) {
