@@ -600,7 +600,13 @@ pub(crate) enum Error {
     )]
     CommitHangs,
     #[error(transparent)]
-    Catalog(#[from] CatalogError),
+    Catalog(CatalogError),
+}
+
+impl From<CatalogError> for Error {
+    fn from(error: CatalogError) -> Error {
+        if error.is_not_leader() { Error::Superseded } else { Error::Catalog(error) }
+    }
 }
 
 impl Error {

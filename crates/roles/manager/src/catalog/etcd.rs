@@ -45,7 +45,7 @@ pub(super) enum Failure {
          `etcdctl alarm disarm`"
     )]
     Full,
-    #[error("this manager is no longer the active one; try again")]
+    #[error("this manager is no longer the active one")]
     NotLeader,
     #[error(
         "etcd holds a catalog of format {0}, and this version knows only {FORMAT_OF_0_3} and {FORMAT}"
@@ -285,6 +285,10 @@ impl HeadTracker {
 impl CatalogError {
     pub(crate) fn is_etcd_full(&self) -> bool {
         matches!(self.0.downcast_ref(), Some(Failure::Full))
+    }
+
+    pub(crate) fn is_not_leader(&self) -> bool {
+        matches!(self.0.downcast_ref(), Some(Failure::NotLeader))
     }
 }
 

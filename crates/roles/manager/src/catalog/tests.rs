@@ -151,7 +151,8 @@ fn a_former_leader_changes_nothing_even_if_it_is_elected_again() {
     let mut first = etcd.open_as("first");
     first.commit(&[put(1, "kept")]).unwrap();
     etcd.elect("second");
-    first.commit(&[put(2, "after losing leadership")]).unwrap_err();
+    let refusal = first.commit(&[put(2, "after losing leadership")]).unwrap_err();
+    assert!(matches!(refusal.into(), crate::error::Error::Superseded), "callers are not sent on");
     assert!(first.head_tracker().is_current(&etcd.client).unwrap());
 
     etcd.open_as("second").commit(&[put(3, "unknown to the first")]).unwrap();

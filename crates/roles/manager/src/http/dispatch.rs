@@ -60,7 +60,7 @@ async fn forward(leadership: Leadership, pick: Pick, request: Request) -> Respon
         response = routes.call(request) => response,
         _ = stepped_down.changed() => return Error::Superseded.into_response(),
     };
-    if !leader_state.is_active() {
+    if !leader_state.is_active() || !leadership.leader_state().is_active() {
         response.headers_mut().insert(LeaderState::READ_ONLY_HEADER, HeaderValue::from(1));
     }
     response

@@ -58,12 +58,13 @@ fn how_to_settle(id: Option<&Name>) -> String {
 }
 
 impl Error {
+    fn is_misdirected(&self) -> bool {
+        matches!(self, Error::Refused { status, .. } if *status == StatusCode::MISDIRECTED_REQUEST)
+    }
+
     fn may_be_a_failover(&self) -> bool {
-        match self {
-            Error::Unreachable { reason, .. } => matches!(reason, ureq::Error::Io(_)),
-            Error::Refused { status, .. } => *status == StatusCode::MISDIRECTED_REQUEST,
-            Error::OutcomeUnknown { .. } | Error::InvalidResponse { .. } => false,
-        }
+        matches!(self, Error::Unreachable { reason: ureq::Error::Io(_), .. })
+            || self.is_misdirected()
     }
 }
 
@@ -141,12 +142,16 @@ impl Client {
 
     /// Retries a read-only call if its manager steps down or dies before it answers.
     fn retry_on_failover<T>(&self, call: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
-        let mut outcome = call();
-        for _ in 0..FAILOVERS_MAX {
-            if self.urls.len() == 1 || !outcome.as_ref().is_err_and(Error::may_be_a_failover) {
+        let (mut outcome, mut retries, first_ended) = (call(), 0, Instant::now());
+        while let Err(error) = &outcome {
+            // A manager that has been replaced calls itself active until its election has noticed.
+            let is_handover = error.is_misdirected() && first_ended.elapsed() < FAILOVER_TIMEOUT;
+            let may_retry = is_handover || error.may_be_a_failover() && retries < FAILOVERS_MAX;
+            if self.urls.len() == 1 || !may_retry {
                 break;
             }
-            outcome = call();
+            std::thread::sleep(FAILOVER_POLL_INTERVAL);
+            (outcome, retries) = (call(), retries + 1);
         }
         outcome
     }
@@ -252,7 +257,13 @@ impl Client {
         let call = move || {
             let mut response = agent.run(request)?;
             let is_unsettled = response.headers().contains_key(UNSETTLED_HEADER);
-            Ok((response.status(), is_unsettled, crate::read_body(&mut response)?))
+            // It was chosen for being active, so it may have a successor by now.
+            let has_ceased = leader.0.is_active()
+                && response.status() == StatusCode::SERVICE_UNAVAILABLE
+                && response.headers().contains_key(LeaderState::READ_ONLY_HEADER);
+            let status =
+                if has_ceased { StatusCode::MISDIRECTED_REQUEST } else { response.status() };
+            Ok((status, is_unsettled, crate::read_body(&mut response)?))
         };
         let (status, is_unsettled, body) =
             self.until_takeover(leader, call).map_err(unreachable)?;

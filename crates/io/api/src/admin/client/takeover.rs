@@ -54,13 +54,20 @@ mod tests {
 
     /// A manager that answers each request, given its first line, or leaves its connection open.
     fn manager(answer: impl Fn(&str) -> Option<String> + Send + 'static) -> String {
+        manager_with_heads(move |line| answer(line).map(|body| ("200 OK", body)))
+    }
+
+    /// Each answer has its status and any further headers.
+    fn manager_with_heads(
+        answer: impl Fn(&str) -> Option<(&'static str, String)> + Send + 'static,
+    ) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         std::thread::spawn(move || {
             for mut stream in listener.incoming().flatten() {
                 let Some(Ok(line)) = BufReader::new(&stream).lines().next() else { continue };
-                if let Some(body) = answer(&line) {
-                    let head = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length";
+                if let Some((head, body)) = answer(&line) {
+                    let head = format!("HTTP/1.1 {head}\r\nconnection: close\r\ncontent-length");
                     write!(stream, "{head}: {}\r\n\r\n{body}", body.len()).ok();
                 }
                 std::thread::spawn(move || stream.read_to_end(&mut Vec::new()));
@@ -95,6 +102,34 @@ mod tests {
         std::thread::spawn(move || done.send(call(&client)).ok());
         let outcome = outcome.recv_timeout(Duration::from_secs(60)).expect("the call ends");
         (outcome, calls[1].load(SeqCst))
+    }
+
+    #[test]
+    fn a_command_is_settled_by_the_successor_of_a_manager_that_still_calls_itself_active() {
+        const REFUSALS: usize = 2 * FAILOVERS_MAX + 1;
+        for refusal in ["421 -", "503 -\r\ntwinsite-caretaker: 1"] {
+            let refusals = Arc::new(AtomicUsize::new(0));
+            let addresses = [0, 1].map(|index| {
+                let refusals = refusals.clone();
+                manager_with_heads(move |line| {
+                    let state = match index == usize::from(refusals.load(SeqCst) >= REFUSALS) {
+                        true => LeaderState::Active { term: 1 + index as u64 },
+                        false => LeaderState::Standby,
+                    };
+                    Some(if line.contains(LeaderState::PATH) {
+                        ("200 OK", serde_json::to_string(&state).unwrap())
+                    } else if index == 0 {
+                        refusals.fetch_add(1, SeqCst);
+                        (refusal, String::new())
+                    } else {
+                        ("200 OK", r#"{"id":"7","outcome":"void"}"#.to_owned())
+                    })
+                })
+            });
+            let client = Client::new(&addresses.join(","), Access::Token("token".to_owned()));
+            let settlement = client.settle(&"7".parse().unwrap()).expect(refusal);
+            assert_eq!(settlement.outcome, crate::admin::Outcome::Void);
+        }
     }
 
     #[test]
