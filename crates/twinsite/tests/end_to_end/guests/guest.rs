@@ -47,8 +47,9 @@ impl Guest {
     /// One that systemd runs, with a root that it can write to, and a file as /dev/vdb.
     pub(super) fn boot_with_systemd(file: &Path) -> Guest {
         let disk = format!("file={},format=raw,if=none,id=file,readonly=on", file.display());
-        // It stands for three sites. Emulated, their five processes fill one CPU while idle.
-        let more = ["-smp", "4", "-drive", &disk, "-device", "virtio-blk-pci,drive=file"];
+        // It runs the processes of all three sites, whose leases an emulated CPU on a busy machine would
+        // miss. So while it computes, its clock counts instructions, at one for each nanosecond.
+        let more = ["-icount", "shift=0", "-drive", &disk, "-device", "virtio-blk-pci,drive=file"];
         let mut guest = Guest::new(Qemu::start(SYSTEMD, more), Vec::new(), Way::Process);
         guest.answer("booting");
         guest
@@ -154,7 +155,7 @@ struct System {
 /// Its root is read-only, so that two QEMUs can share it in a migration.
 const BARE: System = System { kernel_options: "next=/bin/obey", root_options: "readonly=on" };
 const SYSTEMD: System = System {
-    // With several CPUs the kernel would turn to a clock that is far dearer to emulate.
+    // The kernel might otherwise turn to a clock that is far dearer to emulate.
     kernel_options: "next=/lib/systemd/systemd mode=rw systemd.unit=obey.service tsc=reliable",
     root_options: "snapshot=on",
 };

@@ -89,8 +89,11 @@ fn deploy(guest: &mut Guest) {
     );
     follow(guest, DEPLOYING, "systemctl enable");
     guest.run("systemctl enable --now twinsite-node@2");
-    eventually("the manager hears both nodes", || {
-        admin(guest, "node list --json").matches("\"up\"").count() == 2
+    eventually("the manager hears every process", || {
+        let status = admin(guest, "status");
+        ["nodes a 1/1, b 1/1", "gateways a 1/1", "witnesses 1/1"]
+            .iter()
+            .all(|it| status.contains(it))
     });
     for command in ["group create", "volume create", "volume attach"] {
         follow(guest, DEPLOYING, command);
