@@ -84,7 +84,8 @@ fn groups_finish_one_after_another_by_priority_and_then_by_gain() {
 
     lab.admin(CRAWL).succeeds();
     lab.admin("resync resume").succeeds();
-    lab.wait_for_resync("urgent", |resync| copied(resync) >= 256 * KIB);
+    // Groups that hosts have written in the last 8 s have another order. The caps make the first take longer.
+    lab.wait_for_resync("urgent", |resync| copied(resync) >= MIB);
     for waiting in ["large", "small"] {
         assert_eq!(copied(&lab.wait_for_resync_state(waiting, "queued")), 0, "{waiting}");
     }

@@ -13,6 +13,9 @@ const BURST: Duration = Duration::from_millis(75);
 /// If the cap has delayed nothing for this long, it is not what limits the resyncs.
 const SLACK_AFTER: Duration = Duration::from_secs(1);
 
+/// The witness gives the next turn about a second before a group ends, and this leaves room for its error.
+const LAST_STRETCH: Duration = Duration::from_secs(2);
+
 /// What one lane, or several together, put into the pool and take from it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(in crate::node) struct CapUse {
@@ -70,15 +73,20 @@ impl Cap {
         self.tokens = (tokens, now);
     }
 
-    /// A read that `goes_first` is allowed a tick sooner, since another lane could take all that comes in.
-    pub(super) fn allows_a_read(&mut self, now: Instant, goes_first: bool) -> bool {
+    /// A read that goes first is allowed some ticks sooner, since another lane could take all that comes in.
+    pub(super) fn allows_a_read(&mut self, now: Instant, ticks_sooner: i64) -> bool {
         self.fill(now, 0.0);
-        let rate = self.rate().filter(|_| !goes_first).unwrap_or(0);
-        let is_allowed = self.tokens.0 > (rate as f64 * TICK.as_secs_f64()) as i64;
+        let in_a_tick = (self.rate().unwrap_or(0) as f64 * TICK.as_secs_f64()) as i64;
+        let is_allowed = self.tokens.0 > in_a_tick * (1 - ticks_sooner);
         if !is_allowed {
             self.last_held = Some(now);
         }
         is_allowed
+    }
+
+    /// Whether there is a cap, and under it the next group may begin beside one that has so much left.
+    pub(super) fn is_last_stretch(&self, bytes: u64) -> bool {
+        self.rate().is_some_and(|rate| bytes <= rate.saturating_mul(LAST_STRETCH.as_secs()))
     }
 
     pub(super) fn is_reached(&self, now: Instant) -> bool {

@@ -45,6 +45,8 @@ pub(super) struct GroupRank {
 pub(super) enum Standing {
     /// The next group has been given its turn already, and must not keep this one from its last bytes.
     Ending,
+    /// Nor must it take the cap from one that has its turn and only seconds to go.
+    LastStretch,
     HasTurn,
     OnlyCompares,
 }
@@ -133,8 +135,12 @@ impl Scheduler {
     /// Whether the window and the rate cap allow another read. A frozen shard heeds
     /// only the window, and may use the window's reserve.
     pub(super) fn may_read(&mut self, now: Instant, rank: Rank) -> bool {
-        let is_ending = matches!(rank, Rank::Live(it, _) if it.standing == Standing::Ending);
-        let is_allowed = self.cap.allows_a_read(now, is_ending);
+        let ticks_sooner = match rank {
+            Rank::Live(GroupRank { standing: Standing::Ending, .. }, _) => 2,
+            Rank::Live(GroupRank { standing: Standing::LastStretch, .. }, _) => 1,
+            _ => 0,
+        };
+        let is_allowed = self.cap.allows_a_read(now, ticks_sooner);
         let frozen = rank == Rank::Frozen;
         self.window.has_room_for(frozen) && (is_allowed || frozen)
     }

@@ -611,8 +611,12 @@ impl Source {
         let rank = match self.urgency {
             Urgency::Frozen => Rank::Frozen,
             _ => {
+                let is_last_stretch = self.turn.1 == Some(Turn::Go)
+                    && !comparing
+                    && cx.shared.resync.cap.is_last_stretch(group.most_left);
                 let standing = match may_copy {
                     true if self.is_nearly_done(cx) => Standing::Ending,
+                    true if is_last_stretch => Standing::LastStretch,
                     true => Standing::HasTurn,
                     false => Standing::OnlyCompares,
                 };

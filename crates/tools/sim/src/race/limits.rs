@@ -144,6 +144,32 @@ fn a_busy_lane_gets_the_part_of_the_cap_that_the_others_leave() {
     }
 }
 
+/// The second gets its turn a second early, and lanes take from the cap in the order of their ticks.
+#[test]
+fn the_next_group_does_not_take_the_cap_from_one_that_ends_on_another_lane() {
+    for (seed, lanes) in (0..3).flat_map(|seed| [(seed, [0, 1]), (seed, [1, 0])]) {
+        let shard = |group, lane, mib| Shard { group, nodes: [0, 0], lane: Lane(lane), mib };
+        let shards = [shard(0, lanes[0], 12), shard(1, lanes[1], 12)];
+        let mut race = LimitedRace::begin(seed, &shards, Some(4 * MIB), u64::MAX);
+        // Hosts' writes bear on the order for 8 s.
+        for (paused, steps) in [(true, 400), (false, 0)] {
+            let limit = ResyncLimit { paused, bytes_per_second: Some(2 * MIB), has_share: false };
+            for lane in race.race.world.topology.nodes() {
+                race.race.tell(lane, NodeInput::ResyncLimit(limit));
+            }
+            (0..steps).for_each(|_| race.step());
+        }
+        let began = race.race.world.now;
+        while !race.race.is_in_sync(0) && !race.race.is_in_sync(1) {
+            let copied = [0, 1].map(|group| race.race.copied(group));
+            let (behind, ahead) = (copied[0].min(copied[1]), copied[0].max(copied[1]));
+            assert!(behind < MIB || ahead > 11 * MIB, "seed {seed} on {lanes:?}: {copied:?}");
+            assert!(race.race.world.now < began + ms(120_000), "neither ended");
+            race.step();
+        }
+    }
+}
+
 /// In the second case no lane alone outwrites the cap.
 #[test]
 fn a_group_that_outwrites_the_cap_lets_the_others_pass() {
