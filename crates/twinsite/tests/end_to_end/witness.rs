@@ -21,14 +21,14 @@ fn an_empty_witness_at_a_new_address_takes_over_with_no_restart_of_the_nodes() {
     lab.admin("wait witness").succeeds();
     lab.control("kill witness-0").succeeds();
     lab.control("wipe witness-0").succeeds();
-    lab.admin("wait witness --timeout 0s").fails_saying("no witness ready for group g");
+    lab.admin("wait witness --timeout 0s").fails_until_it_says("no witness ready for group g");
 
     // Nobody else listens on this host address, so the port stays free.
     let address = TcpListener::bind("127.0.7.1:0").unwrap().local_addr().unwrap().to_string();
     set(&lab, "witness-0", "", "listen", &address);
     lab.control("start witness-0").succeeds();
     set(&lab, "a-node-0", "[[witnesses]]", "address", &address);
-    lab.admin("wait witness --timeout 3s").fails_saying("every node of the group");
+    lab.admin("wait witness --timeout 3s").fails_until_it_says("every node of the group");
     set(&lab, "b-node-0", "[[witnesses]]", "address", &address);
     lab.admin("wait witness").succeeds();
 
