@@ -452,6 +452,10 @@ A letter and a number name a bug that a search found. The others were found whil
 ## The tests and the simulator
 - [T2](T2-quadratic-fake-nodes.md): The test that imports twelve thousand groups failed now and then on a busy machine.
 - [T3](T3-faults-of-the-simulator.md): Five seeds failed through faults of the simulator, and any change could bring one like them into CI.
+- [T4](T4-console-forgets-what-was-typed.md): After quick typing, a reload of the console brought back an earlier search.
+- [T5](T5-removed-package-leaves-a-process.md): A process outlived the package's removal.
+- [T6](T6-next-group-takes-the-cap.md): Under a cap, the next group could overtake one that had a second to go.
+- [T7](T7-settle-fails-at-a-replaced-manager.md): `command settle` failed at a manager that had just been replaced.
 - [a-new-node-keeps-a-cut-path](new-a-new-node-keeps-a-cut-path.md): A group was placed on a new node that a peer had ceased to reach.
 - [W4](W4-two-tests-that-failed-once.md): Two tests that had failed, with no cause on record.
 - [checker-believes-a-replaced-witness](new-checker-believes-a-replaced-witness.md): The simulator took a known wait for a new outage.
