@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::scheduler::Standing;
 use crate::types::time::{Instant, TICK};
 
 /// The depth of the bucket, as time at the capped rate. Its last tick is only for reads that go first.
@@ -16,6 +17,10 @@ const SLACK_AFTER: Duration = Duration::from_secs(1);
 /// The witness gives the next turn about a second before a group ends, and this leaves room for its error.
 const LAST_STRETCH: Duration = Duration::from_secs(2);
 
+/// For this long a lane leaves the cap to another that has waited for it in a last stretch. It spans the
+/// time between two pieces of news from that lane.
+const GIVE_WAY_FOR: Duration = Duration::from_millis(100);
+
 /// What one lane, or several together, put into the pool and take from it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(in crate::node) struct CapUse {
@@ -24,6 +29,8 @@ pub(in crate::node) struct CapUse {
     /// All that has been sent, as seconds at the node's rate of the time. So what was sent under a
     /// high cap is no long debt under a low one.
     spent: f64,
+    /// How often the cap has held back a group in its last stretch.
+    waits: u64,
 }
 
 pub(super) struct Cap {
@@ -32,12 +39,13 @@ pub(super) struct Cap {
     /// The bytes in the bucket, and when it was last filled.
     tokens: (i64, Instant),
     last_held: Option<Instant>,
+    gives_way_until: Instant,
 }
 
 impl Cap {
     pub(super) fn new(now: Instant, rate: Option<u64>) -> Cap {
-        let (own, others) = (CapUse { rate, spent: 0.0 }, CapUse::default());
-        Cap { own, others, tokens: (0, now), last_held: None }
+        let (own, others) = (CapUse { rate, ..CapUse::default() }, CapUse::default());
+        Cap { own, others, tokens: (0, now), last_held: None, gives_way_until: now }
     }
 
     pub(super) fn set_own_rate(&mut self, rate: Option<u64>) {
@@ -57,7 +65,11 @@ impl Cap {
         let others = lanes.fold(CapUse::default(), |sum, lane| CapUse {
             rate: sum.rate.into_iter().chain(lane.rate).reduce(u64::saturating_add),
             spent: sum.spent + lane.spent,
+            waits: sum.waits + lane.waits,
         });
+        if others.waits > self.others.waits {
+            self.gives_way_until = now + GIVE_WAY_FOR;
+        }
         let spent = others.spent - std::mem::replace(&mut self.others, others).spent;
         self.fill(now, spent);
     }
@@ -73,13 +85,17 @@ impl Cap {
         self.tokens = (tokens, now);
     }
 
-    /// A read that goes first is allowed some ticks sooner, since another lane could take all that comes in.
-    pub(super) fn allows_a_read(&mut self, now: Instant, ticks_sooner: i64) -> bool {
+    /// A group that is ending is allowed a tick sooner, and one in its last stretch goes before other
+    /// lanes' groups. The lane whose tick comes first could otherwise take all that comes in.
+    pub(super) fn allows_a_read(&mut self, now: Instant, standing: Standing) -> bool {
         self.fill(now, 0.0);
-        let in_a_tick = (self.rate().unwrap_or(0) as f64 * TICK.as_secs_f64()) as i64;
-        let is_allowed = self.tokens.0 > in_a_tick * (1 - ticks_sooner);
+        let rate = self.rate().filter(|_| standing != Standing::Ending).unwrap_or(0);
+        let is_near_its_end = standing <= Standing::LastStretch;
+        let is_allowed = self.tokens.0 > (rate as f64 * TICK.as_secs_f64()) as i64
+            && (is_near_its_end || now >= self.gives_way_until);
         if !is_allowed {
             self.last_held = Some(now);
+            self.own.waits += u64::from(is_near_its_end);
         }
         is_allowed
     }

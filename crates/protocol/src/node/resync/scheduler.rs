@@ -135,12 +135,11 @@ impl Scheduler {
     /// Whether the window and the rate cap allow another read. A frozen shard heeds
     /// only the window, and may use the window's reserve.
     pub(super) fn may_read(&mut self, now: Instant, rank: Rank) -> bool {
-        let ticks_sooner = match rank {
-            Rank::Live(GroupRank { standing: Standing::Ending, .. }, _) => 2,
-            Rank::Live(GroupRank { standing: Standing::LastStretch, .. }, _) => 1,
-            _ => 0,
+        let standing = match rank {
+            Rank::Live(rank, _) => rank.standing,
+            Rank::Frozen => Standing::HasTurn,
         };
-        let is_allowed = self.cap.allows_a_read(now, ticks_sooner);
+        let is_allowed = self.cap.allows_a_read(now, standing);
         let frozen = rank == Rank::Frozen;
         self.window.has_room_for(frozen) && (is_allowed || frozen)
     }
