@@ -249,6 +249,27 @@ fn a_new_write_gets_no_error_because_the_gateway_has_opened_the_other_path_anew(
 }
 
 #[test]
+fn a_discard_is_in_doubt_only_where_another_host_has_written() {
+    let mut fixture = Fixture::new(Access::Shared);
+    let [old, spare, rival] = [1, 1, 2].map(|host| fixture.open_path(host, Site::A));
+    let zero = |fixture: &mut Fixture, id, offset, len| {
+        let attempt = || {
+            fixture.start(id, HostRequest::Write(Piece { offset, content: Content::Zero(len) }));
+            Some(fixture.send_payload(id)).filter(|it| *it != BOUNCED).or_else(|| {
+                fixture.wait(TICK);
+                None
+            })
+        };
+        std::iter::repeat_with(attempt).take(1000).flatten().next().flatten()
+    };
+    assert_eq!(zero(&mut fixture, old, 0, 32 << 20), DONE);
+    fixture.tell(old, HostEvent::Gone { answered: false });
+    assert_eq!(fixture.put_until(rival, PATIENCE), DONE);
+    assert_eq!(zero(&mut fixture, spare, SECTOR, 1 << 20), DONE);
+    assert_eq!([(); 2].map(|()| zero(&mut fixture, spare, 0, 32 << 20)), REFUSED_ONCE);
+}
+
+#[test]
 fn a_write_that_nobody_can_tell_from_a_repeat_has_its_one_error_within_three_seconds() {
     let (mut fixture, [old, spare]) = alike_by_another_path();
     fixture.tell(old, HostEvent::Gone { answered: false });

@@ -25,6 +25,9 @@ use crate::types::validate::{PART_MAX, Validate, Validity, at_most, in_range, re
 /// How many paths are listed.
 pub(super) const PATHS_MAX: usize = 4096;
 
+/// A write is split where another writer overwrites it, until it has so many parts. A part then counts as a whole.
+const PARTS_MAX: usize = 64;
+
 /// Who has sent a write. Its host had had the answers to the path's writes below `read`.
 #[derive(Clone, Copy)]
 pub(super) struct Sender {
@@ -174,6 +177,15 @@ impl Print {
 }
 
 impl Part {
+    /// What it has of `extent`, if it begins at `offset`.
+    fn within(&self, offset: u64, extent: Extent) -> Part {
+        let print = match &self.print {
+            Print::Sectors(all) => Print::Sectors(all[sectors(extent, offset)].into()),
+            other => other.clone(),
+        };
+        Part { len: extent.len, print, ..*self }
+    }
+
     fn items(&self) -> usize {
         1 + self.print.digests().div_ceil(8)
     }
@@ -266,15 +278,7 @@ impl HostWrites {
     fn cut(&mut self, spots: &[Spot], extent: Extent) {
         for (spot, part) in Vec::from_iter(spots.iter().map(|it| (*it, self.take(*it)))) {
             for rest in spot.extent().without(extent) {
-                let print = match &part.print {
-                    Print::Sectors(all) => Print::Sectors(all[sectors(rest, spot.offset)].into()),
-                    other => other.clone(),
-                };
-                self.put(
-                    spot.path,
-                    (spot.serial, rest.offset),
-                    Part { len: rest.len, print, ..part },
-                );
+                self.put(spot.path, (spot.serial, rest.offset), part.within(spot.offset, rest));
             }
         }
     }
@@ -292,13 +296,18 @@ impl HostWrites {
     /// The parts that `piece` may repeat. A path carries no repeat of a write that it may yet answer with a success.
     fn alike(&mut self, by: Sender, piece: &Piece) -> Vec<Spot> {
         let mut spots = self.overlapping(piece.extent());
+        let mut unalike = BTreeSet::new();
         spots.retain(|spot| {
             let PathParts { grant, parts, .. } = &self.paths[&spot.path];
             let Part { print, answer, .. } = &parts[&spot.key()];
-            *grant == by.grant
-                && (spot.path != by.path || *answer == Answer::Withheld)
-                && print.is_alike(spot.extent(), piece)
+            let is_meant =
+                *grant == by.grant && (spot.path != by.path || *answer == Answer::Withheld);
+            if is_meant && !print.is_alike(spot.extent(), piece) {
+                unalike.insert((spot.path, spot.serial));
+            }
+            is_meant
         });
+        spots.retain(|it| !unalike.contains(&(it.path, it.serial)));
         spots
     }
 
@@ -391,8 +400,23 @@ impl HostWrites {
             return;
         }
         for spot in self.overlapping(extent) {
-            let is_others = Some(self.paths[&spot.path].grant) != by;
-            self.part(spot).is_overwritten |= is_others;
+            let listed = &self.paths[&spot.path];
+            if Some(listed.grant) == by || listed.parts[&spot.key()].is_overwritten {
+                continue;
+            }
+            let siblings = listed.parts.range((spot.serial, 0)..=(spot.serial, u64::MAX));
+            let hit = common(spot.extent(), extent);
+            if hit == spot.extent() || siblings.count() >= PARTS_MAX {
+                self.part(spot).is_overwritten = true;
+            } else {
+                let part = self.part(spot).within(spot.offset, hit);
+                self.cut(&[spot], hit);
+                self.put(
+                    spot.path,
+                    (spot.serial, hit.offset),
+                    Part { is_overwritten: true, ..part },
+                );
+            }
         }
     }
 

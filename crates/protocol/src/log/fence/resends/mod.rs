@@ -587,12 +587,12 @@ impl Fences {
         let by = grant_and_path(write.token).or(self.host_of(write.token)).map(|it| it.0);
         if let Some(sender) = sender {
             self.resends.hosts.note(now, sender, &write.piece, is_overwritten);
-            self.resends.keep_bounds_of_hosts(now);
         }
         for part in parts.unwrap_or(&[extent]) {
             self.resends.hosts.overwrite(*part, by);
             self.resends.traces.overwrite((part.offset, part.end()), by);
         }
+        self.resends.keep_bounds_of_hosts(now);
         match (version < Version::TAGGED, self.is_shared()) {
             (true, true) => self.last_writes.note(write, is_overwritten),
             (true, false) => {}
