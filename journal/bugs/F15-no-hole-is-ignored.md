@@ -6,7 +6,7 @@
 
 **Cause, as read.** Volumes are always thin: zeros are stored as holes, and nothing reserves space.
 
-**What was weighed at first.** The flag asks that later writes to the range need no space. No change short of reserving space, which is a new feature, gives that:
+**Open.** The flag asks that later writes to the range need no space. No change short of reserving space, which is a new feature, gives that:
 
 | Option | Why not |
 |---|---|
@@ -16,9 +16,8 @@
 
 A reservation would have to be counted by placement, resyncs, moves, snapshots and the admission of writes, at every copy.
 
-**Fix.** Such zeros are now written as data after all (`Action::Fill` in `crates/io/nbd`), as a server on any file system that copies on write does. They take their space at once, count in `capacity`, show as allocated,
-and get `ENOSPC` themselves if there is no room. Overwriting them adds nothing once the next checkpoint has freed them. What stays true is that a node which others have filled refuses all writes.
-The manual's settings for QEMU have `discard=unmap`, with which a guest's own trims, `qemu-img convert` and a mirror stay thin.
-Together with `NBD_CMD_FLAG_FAST_ZERO` the request gets `ENOTSUP`, and over 128 MiB `EOVERFLOW`, both as the protocol foresees.
+**Tried and undone.** Such zeros were written as data for a time, up to 128 MiB a request. An independent test of clients then had two fail with no fault, which had worked before.
+Linux's own client asks for up to 4 GiB at once, and nothing tells it of a bound. And `nbdcopy --allocated` queues gigabytes of them, of which the last got `EIO` after 8 s.
+At 1 Gb/s, 4 GiB cannot be answered within the 10 s that a request has. Those errors are worse than a hole, and the data had reserved nothing either.
 
-**Test.** `zeros_that_may_leave_no_hole_are_data`, and `qemu_io_writes_zeroes_and_discards` on real processes.
+**Test.** `no_hole_is_ignored` in `checks/known-issues`, expected to fail. `zeros_that_may_leave_no_hole_are_taken_at_any_length` keeps those clients working.

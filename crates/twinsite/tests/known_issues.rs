@@ -89,6 +89,7 @@ expected_to_fail! {
     both_sites_dip_one_returns,
     site_returns_while_witness_down,
     survivor_loses_witness_then_site_returns,
+    no_hole_is_ignored,
     tombstones_are_never_dropped,
     one_cut_pair_keeps_a_site_out,
     shard_lost_in_a_rollback_fails_the_group,

@@ -341,8 +341,6 @@ pub enum Failure {
     NoSpace(&'static str),
     /// `EOVERFLOW`
     TooLong(&'static str),
-    /// `ENOTSUP`, which only a request for fast zeroing may get.
-    NotFast(&'static str),
     /// `EPERM`
     ReadOnly,
 }

@@ -135,7 +135,6 @@ pub mod errno {
     pub const EINVAL: u32 = 22;
     pub const ENOSPC: u32 = 28;
     pub const EOVERFLOW: u32 = 75;
-    pub const ENOTSUP: u32 = 95;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

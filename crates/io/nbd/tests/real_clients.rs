@@ -80,7 +80,7 @@ fn qemu_explains_an_unknown_export() {
 fn qemu_io_writes_zeroes_discards_and_reads() {
     Rig::start().sh("qemu-io -f raw -d unmap $NBD/vast \
         -c 'write -P 7 512 32M' -c 'read -P 7 512 32M' -c 'write -f -P 8 63T 4k' -c flush \
-        -c 'write -z -u -n 1M 512k' -c 'write -z 1536k 512k' -c 'discard 3M 1M' -c 'write -P 9 100 10' \
+        -c 'write -z -n 1M 1M' -c 'discard 3M 1M' -c 'write -P 9 100 10' \
         -c 'read -P 0 1M 1M' -c 'read -P 7 2M 1M' -c 'read -P 0 3M 1M' -c 'read -P 8 63T 4k' \
         -c 'read -P 0 0 100' -c 'read -P 9 100 10'");
 }

@@ -84,10 +84,6 @@ fn qemu_io_writes_zeroes_and_discards() {
             "read -P 0 42M 22M",
         ];
         qemu_io(&lab, there, &reads).succeeds();
-        qemu_io(&lab, here, &["write -z 48M 1M", "write -z -u 49M 1M"]).succeeds();
-        let map = format!("map -f raw --output json --start-offset 48M {}", lab.uri(there, "v"));
-        let map: Value = serde_json::from_str(&lab.run("qemu-img", &map).succeeds()).unwrap();
-        assert_eq!((&map[0]["data"], &map[0]["length"]), (&true.into(), &(1 << 20).into()));
         assert!(!qemu_io(&lab, there, &["read -P 9 0 512"]).output().unwrap().status.success());
     }
 }

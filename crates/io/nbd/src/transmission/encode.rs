@@ -80,7 +80,6 @@ fn error(out: &mut Vec<u8>, context: &ReplyContext, failure: Failure) {
         Failure::Invalid(message) => (errno::EINVAL, message),
         Failure::NoSpace(message) => (errno::ENOSPC, message),
         Failure::TooLong(message) => (errno::EOVERFLOW, message),
-        Failure::NotFast(message) => (errno::ENOTSUP, message),
         Failure::ReadOnly => (errno::EPERM, "the export is read-only"),
     };
     if !context.structured {

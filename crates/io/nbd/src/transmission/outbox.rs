@@ -161,7 +161,6 @@ impl Outbox {
 
     pub(super) fn post(&mut self, context: &ReplyContext, result: Result<Answer, Failure>) {
         if [command::WRITE, command::WRITE_ZEROES, command::TRIM].contains(&context.header.command)
-            && !matches!(result, Err(Failure::NotFast(_)))
         {
             self.has_last_write_failed = result.is_err();
             self.fence = match result {

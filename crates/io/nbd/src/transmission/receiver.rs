@@ -16,7 +16,7 @@ use super::client_socket::PriorConnection;
 use super::connection::Connection;
 use super::payload::Arrival;
 use super::probe::was_seen_lately;
-use super::request::{Action, Request, zeros};
+use super::request::{Action, Request};
 use super::turn::Turn;
 use crate::wire::command;
 use crate::{Backend, Command, ConnectionError, OVERDUE_MIN, RequestInfo};
@@ -345,7 +345,6 @@ impl<V> Connection<V> {
                 Command::Write { offset, data: std::mem::take(&mut pending.payload).into() }
             }
             Ok(Action::Zero) => Command::Zero { offset, len },
-            Ok(Action::Fill) => Command::Write { offset, data: zeros(context.header.len) },
             Ok(Action::Map) => Command::Map { offset, len },
             Ok(Action::Flush) => Command::Flush,
         };

@@ -1,8 +1,5 @@
 //! Validates a request's header against the export and the negotiated features.
 
-use std::sync::LazyLock;
-
-use bytes::Bytes;
 use tokio::time::Instant;
 
 use crate::handshake::{Negotiated, Selected};
@@ -16,15 +13,6 @@ const RUNS_MAX: u32 = 2048;
 /// The size of one run in a block status reply.
 pub(super) const RUN_BYTES: u64 = 8;
 
-/// The longest [`Action::Fill`], which is the longest that `nbdcopy --allocated` asks for.
-const FILL_MAX: u32 = 128 << 20;
-
-/// The data of an [`Action::Fill`]. Nothing writes to those pages, so they take no memory.
-pub(super) fn zeros(len: u32) -> Bytes {
-    static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; FILL_MAX as usize].into());
-    ZEROS.slice(..len as usize)
-}
-
 #[derive(Clone, Copy)]
 pub(super) struct Request {
     pub(super) action: Result<Action, Failure>,
@@ -36,15 +24,13 @@ pub(super) enum Action {
     Read,
     Write,
     Zero,
-    /// Zeros that must take their space. They are written as data.
-    Fill,
     Map,
     Flush,
 }
 
 impl Action {
     pub(super) fn writes(self) -> bool {
-        matches!(self, Action::Write | Action::Zero | Action::Fill)
+        matches!(self, Action::Write | Action::Zero)
     }
 }
 
@@ -65,7 +51,7 @@ impl Request {
     pub(super) fn check(header: &RequestHeader, since: Instant, negotiated: Negotiated) -> Request {
         let action = action(header, negotiated);
         let data_bytes = match action {
-            Ok(Action::Read | Action::Write | Action::Fill) => header.len.into(),
+            Ok(Action::Read | Action::Write) => header.len.into(),
             Ok(Action::Map) if header.flags & command_flag::ONE_RUN != 0 => {
                 RUN_BYTES * negotiated.contexts.count()
             }
@@ -111,8 +97,8 @@ fn action(header: &RequestHeader, negotiated: Negotiated) -> Result<Action, Fail
         command::WRITE => (Action::Write, 0),
         command::FLUSH => (Action::Flush, 0),
         command::TRIM => (Action::Zero, 0),
-        command::WRITE_ZEROES if header.flags & NO_HOLE != 0 => (Action::Fill, NO_HOLE | FAST_ZERO),
-        command::WRITE_ZEROES => (Action::Zero, FAST_ZERO),
+        // Exports are thin and reserve no space, so there is nothing for NO_HOLE to change.
+        command::WRITE_ZEROES => (Action::Zero, NO_HOLE | FAST_ZERO),
         command::BLOCK_STATUS if negotiated.contexts.count() > 0 => (Action::Map, ONE_RUN),
         command::BLOCK_STATUS => return Err(Failure::Invalid("block status was not negotiated")),
         _ => return Err(Failure::Invalid("the command is not supported")),
@@ -120,10 +106,10 @@ fn action(header: &RequestHeader, negotiated: Negotiated) -> Result<Action, Fail
     if header.flags & !(flags | FUA) != 0 {
         return Err(Failure::Invalid("the command does not take these flags"));
     }
-    // Only clients that know structured replies know this error.
-    let too_long = if negotiated.structured { Failure::TooLong } else { Failure::Invalid };
     if matches!(action, Action::Read | Action::Write) && header.len > PAYLOAD_MAX {
-        return Err(too_long("the request is longer than 32 MiB"));
+        // Only clients that know structured replies know this error.
+        let failure = if negotiated.structured { Failure::TooLong } else { Failure::Invalid };
+        return Err(failure("the request is longer than 32 MiB"));
     }
     if action.writes() && negotiated.is_read_only {
         return Err(Failure::ReadOnly);
@@ -131,15 +117,7 @@ fn action(header: &RequestHeader, negotiated: Negotiated) -> Result<Action, Fail
     if action != Action::Flush {
         check_range(header, negotiated.size)?;
     }
-    match action {
-        Action::Fill if header.flags & FAST_ZERO != 0 => {
-            Err(Failure::NotFast("zeros that leave no hole take as long as a write"))
-        }
-        Action::Fill if header.len > FILL_MAX => {
-            Err(too_long("zeros that leave no hole are at most 128 MiB a request"))
-        }
-        _ => Ok(action),
-    }
+    Ok(action)
 }
 
 fn check_range(header: &RequestHeader, size: u64) -> Result<(), Failure> {

@@ -1,6 +1,5 @@
 use twinsite_nbd::rig::{Backend, Reply};
 use twinsite_nbd::wire::command::*;
-use twinsite_nbd::wire::command_flag::{FAST_ZERO, NO_HOLE};
 use twinsite_nbd::wire::errno::*;
 use twinsite_nbd::wire::{RequestHeader, chunk, command_flag};
 use twinsite_nbd::{
@@ -27,8 +26,6 @@ fn a_bad_request_gets_its_error_and_changes_nothing() {
             (header(WRITE, 1, 512), EINVAL),
             (header(WRITE, 0, 100), EINVAL),
             (header(WRITE_ZEROES, SIZE, 512), ENOSPC),
-            (flagged(NO_HOLE | FAST_ZERO, header(WRITE_ZEROES, 0, 512)), ENOTSUP),
-            (flagged(NO_HOLE, header(WRITE_ZEROES, 0, (128 << 20) + 512)), too_long),
             (header(TRIM, SIZE, 512), EINVAL),
             (header(BLOCK_STATUS, SIZE, 512), EINVAL),
             (header(99, 0, 512), EINVAL),
@@ -78,16 +75,13 @@ fn block_status_merges_runs_and_zeroing_reaches_four_gibibytes() {
 }
 
 #[test]
-fn zeros_that_may_leave_no_hole_are_data() {
+fn zeros_that_may_leave_no_hole_are_taken_at_any_length() {
     run(async {
         let mut client = Client::new(memory()).open(true).await;
         client.call(header(WRITE, 0, 4096), 9).await;
-        assert_eq!(client.call(flagged(NO_HOLE, header(WRITE_ZEROES, 0, 8192)), 0).await.error, 0);
-        assert_eq!(client.call(header(READ, 0, 8192), 0).await.data, [0; 8192]);
-        assert_eq!(
-            client.call(header(BLOCK_STATUS, 0, 12288), 0).await.runs,
-            [(8192, 0), (4096, 3)]
-        );
+        let zeroing = flagged(command_flag::NO_HOLE, header(WRITE_ZEROES, 0, u32::MAX - 511));
+        assert_eq!(client.call(zeroing, 0).await.error, 0);
+        assert_eq!(client.call(header(READ, 0, 4096), 0).await.data, [0; 4096]);
     });
 }
 
