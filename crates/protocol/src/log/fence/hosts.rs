@@ -344,7 +344,8 @@ impl Fences {
         if let Some((path, _)) = write.token.authority.path_and_mark()
             && let Some(host) = self.table().host_mut(write.token.host)
         {
-            host.writes.note(Use { path, at: now }, write.piece.extent());
+            let is_numbered = matches!(write.token.authority, Authority::HostWrite { .. });
+            host.writes.note(Use { path, at: now }, write.piece.extent(), is_numbered);
         }
     }
 

@@ -13,12 +13,15 @@ use crate::types::extent::Extent;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, in_range};
 
-/// How many parts of a host's last writes are listed. A write with more since its mark is taken for late.
+/// How many of a host's last writes are listed at version 20. A write with more since its mark is taken for late.
 const LISTED_MAX: usize = if cfg!(test) { 2 } else { 512 };
 
 /// After every so many entries, a log forgets the writes that are older than that, but for each host's last few.
 /// That bounds all its lists together, which a resync sends in one message.
 pub(in crate::log) const LISTED_FOR: u64 = 8192;
+
+/// From version 21 only that age limits a list, since thousands of small writes can overtake a large one.
+const NUMBERED_MAX: usize = 2 * LISTED_FOR as usize;
 const LISTED_MIN: usize = LISTED_MAX.div_ceil(128);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,7 +69,8 @@ impl PathWrites {
         is_late && !mutants::active(Mutant::IgnoreMark)
     }
 
-    pub(super) fn note(&mut self, write: Use, extent: Extent) {
+    /// A write `is_numbered` if it has a serial, as all have from version 21.
+    pub(super) fn note(&mut self, write: Use, extent: Extent, is_numbered: bool) {
         let last = self.listed.back().map_or(self.forgotten.0[0], |it| it.0);
         if last.path != write.path && last != Use::default() {
             self.to_list = LISTED_MAX;
@@ -75,7 +79,7 @@ impl PathWrites {
             std::mem::take(&mut self.listed).into_iter().for_each(|it| self.forgotten.note(it.0));
             return self.forgotten.note(write);
         }
-        if self.listed.len() == LISTED_MAX {
+        if self.listed.len() >= if is_numbered { NUMBERED_MAX } else { LISTED_MAX } {
             self.listed.pop_front().into_iter().for_each(|it| self.forgotten.note(it.0));
         }
         self.to_list -= 1;
@@ -94,7 +98,18 @@ impl PathWrites {
 
 impl Validate for PathWrites {
     fn validate(&self) -> Validity {
-        at_most(self.listed.len().max(self.to_list), LISTED_MAX)?;
+        at_most(self.listed.len(), NUMBERED_MAX).and(at_most(self.to_list, LISTED_MAX))?;
         in_range(self.listed.iter().map(|it| it.1))
     }
+}
+
+#[test]
+fn a_write_is_late_only_for_its_own_sectors_although_thousands_have_overtaken_it() {
+    let (mut writes, block) =
+        (PathWrites::default(), |nth: u64| Extent { offset: nth << 12, len: 4096 });
+    for at in 1..5000 {
+        writes.note(Use { path: Index(at % 2), at: Index(at) }, block(at), true);
+    }
+    writes.validate().unwrap();
+    assert_eq!([0, 3].map(|it| writes.refuse(Index(0), Index(1), block(it))), [false, true]);
 }
