@@ -54,9 +54,10 @@ Independent checks of that rule and a reading of it found these.
 | It came after 8 s, and could come with no fault if keep-alives were over 2.5 s apart. | Each path waited 5 s for two keep-alives, whether or not the other path was open. | The gateway that is asked says at once that the path is open, and says so again while it is asked. A write waits as long as that goes on, and otherwise for 2 s. |
 | Three trims got it, although no trim had been under way at any fault. | An idle path's last writes are kept however old they are, and all trims have the same bytes. A gateway also opens a path anew after an outage, and nobody answered for the old one. That fits the three, but their records were not examined again. | The new path answers for those before it on the same socket. If the socket has ended, the error stays. |
 | After a reboot, 20 of 20 writes of zeros got it at places that no other host had written. | The last write of the old path was a discard of the whole volume, and one flag said that it had been overwritten. | A write is split where it is overwritten, into at most 64 parts. |
+| A host that had disconnected in good order got it. | Nothing showed that it had read its last answers. | A shutdown of the controller does, if two keep-alives have come since. A host sends none after a broken path. |
 | A write by way of a gateway that had missed the finalising counted as another host's, and its repeats were not judged. | It has no serial. | It counts as its own host's. If it may be a repeat it is bounced, which tells that gateway of the version. |
 
-To take two keep-alives for proof that an idle host has read its answers would spare most of what is left. But they come by another socket, and a proxy can hold one up while it passes the other on.
+To take two keep-alives alone for proof that an idle host has read its answers would spare most of what is left. But they come by another socket, and a proxy can hold one up while it passes the other on.
 
 ## Checks
 The simulator's `resends::paths` has three hosts write two values each, with stalled, broken and killed paths. It fails on a repeat that lands, on a new write that does not, and on an error that was not needed.

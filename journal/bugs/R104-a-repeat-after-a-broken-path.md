@@ -10,4 +10,4 @@
 
 **Test.** `a_repeat_never_undoes_another_hosts_write_and_a_new_write_of_the_same_bytes_lands`, the simulator's `resends::paths`, and the tests of `gateway/hosts/tests/registered.rs`.
 
-**Cost.** On a shared volume, after a path has ended, a write of the same bytes gets one error if another host has overwritten those sectors. A path that ends in good order counts too, since NVMe has no way to show that its last answers were read.
+**Cost.** On a shared volume, after a path has ended, a write of the same bytes gets one error if another host has overwritten those sectors. A clean restart of the gateway counts too, since NVMe has no way to ask whether the last answers were read.

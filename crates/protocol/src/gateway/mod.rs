@@ -91,6 +91,8 @@ impl Saved {
 #[derive(Debug)]
 pub enum GatewayInput {
     Host(ConnectionId, HostEvent),
+    /// A registered host has left these paths in good order, and has had the answers that they count.
+    Parted(VolumeAddress, FormerPaths),
     /// See [`RouterInput::Placements`].
     Placements(GroupId, Vec<Placement>),
     /// See [`RouterInput::Passes`].
@@ -270,6 +272,7 @@ impl Machine for Gateway {
             Event::Local(GatewayInput::LimitWrites(rate)) => {
                 return self.hosts.admission().limit_writes(now, rate);
             }
+            Event::Local(GatewayInput::Parted(address, it)) => return self.hosts.part(address, it),
             Event::Local(GatewayInput::Stop) => return self.hosts.stop(),
             Event::Local(GatewayInput::Placements(group, it)) => RouterInput::Placements(group, it),
             Event::Local(GatewayInput::Passes(all)) => RouterInput::Passes(all),

@@ -90,6 +90,10 @@ impl Controller {
         self.configuration & (property::ENABLE | property::SHUT_DOWN) == property::ENABLE
     }
 
+    pub(super) fn is_shut_down(&self) -> bool {
+        self.configuration & property::SHUT_DOWN != 0
+    }
+
     pub(super) fn has_expired(&self, now: Duration) -> bool {
         let time = Some(self.connect.keep_alive).filter(|it| !it.is_zero());
         let time = time.or(self.is_discovery().then_some(DISCOVERY_IDLE_MAX));

@@ -196,6 +196,11 @@ impl Subsystem {
         Some(&self.queues[&id]).filter(|it| it.wire.ending.is_none()).map(|it| it.controller)
     }
 
+    /// Whether the host has told the queue's controller that it is done with it. It does not after a broken path.
+    pub fn is_shut_down(&self, id: QueueId) -> bool {
+        self.controller_of(id).is_some_and(|it| self.controllers[&it].is_shut_down())
+    }
+
     /// How many keep-alives the queue's controller has had, each after all earlier answers had been sent.
     pub fn pulses(&self, id: QueueId) -> u64 {
         self.controller_of(id).map_or(0, |it| self.controllers[&it].pulses)

@@ -113,6 +113,8 @@ pub enum FenceChange {
 pub enum AnswersStep {
     /// The host will never get a success for these.
     Failed { withheld: Vec<u64> },
+    /// The host has left the path in good order, and has read the answers to those below `answered`.
+    Read { answered: u64 },
     /// The path is open here, and its host's keep-alives will soon show that it has it too, or will end it.
     Open,
     /// The host still had the path after the entry `since`, so it had sent none of those below `answered` again.

@@ -5,7 +5,7 @@ use std::thread::sleep;
 
 use bytes::Buf;
 use rustix::process::{Pid, Signal, kill_process};
-use twinsite_nvme::command::{Command, io};
+use twinsite_nvme::command::{Command, fabrics, io, property};
 use twinsite_nvme::initiator::Queue;
 use twinsite_nvme::reservation::{Change, Kind, Registrant, Report};
 
@@ -126,6 +126,31 @@ fn a_repeat_never_undoes_another_hosts_write_and_a_new_write_of_the_same_bytes_l
     assert_eq!((answer, spare.read()), (Status::INTERNAL_ERROR, 9));
     assert_eq!((spare.write(5), spare.read()), (Status::INTERNAL_ERROR, 9));
     assert_eq!((spare.write(5), spare.read()), (Status::SUCCESS, 5));
+}
+
+#[test]
+fn only_a_host_that_has_idled_and_shut_its_controller_down_leaves_no_write_in_doubt() {
+    let (lab, host) = lab_with_host("a", "");
+    let rival = register(&lab, "rival", "a", "");
+    lab.admin("volume set v --access shared").succeeds();
+    attach(&lab, "v", "rival");
+    let mut other = Path::open(&lab, "a", &rival, "v");
+    for (byte, keep_alives, is_shut_down, expected) in [
+        (1, 2, true, Status::SUCCESS),
+        (2, 1, true, Status::INTERNAL_ERROR),
+        (3, 2, false, Status::INTERNAL_ERROR),
+    ] {
+        let mut old = Path::open(&lab, "a", &host, "v");
+        assert_eq!(old.write(byte), Status::SUCCESS);
+        (0..keep_alives).for_each(|_| old.admin.keep_alive().unwrap());
+        if is_shut_down {
+            let words = [0, property::CONFIGURATION, property::ENABLE | property::SHUT_DOWN];
+            old.admin.ask(Command::fabrics(fabrics::SET_PROPERTY, &words)).unwrap();
+        }
+        drop(old);
+        assert_eq!(other.write(9), Status::SUCCESS);
+        assert_eq!(Path::open(&lab, "a", &host, "v").write(byte), expected, "{byte}");
+    }
 }
 
 #[test]

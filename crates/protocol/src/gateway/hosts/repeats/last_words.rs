@@ -1,14 +1,15 @@
-//! Tells the log which writes of a registered host's path have had no success, after that path has closed.
+//! Tells the log which writes of a registered host's path have had no success, and which have, after that path has closed.
 //!
 //! A path often closes because its shard is out of reach, and nothing else could settle those writes.
 
 use std::time::Duration;
 
 use super::replies::RESENT_AFTER;
+use crate::gateway::hosts::Hosts;
 use crate::gateway::hosts::calls::Call;
 use crate::gateway::hosts::shared::Shared;
-use crate::gateway::{Tag, VolumeAddress};
-use crate::types::fence::FenceChange;
+use crate::gateway::{FormerPaths, Tag, VolumeAddress};
+use crate::types::fence::{AnswersStep, FenceChange};
 use crate::types::outcome::Failure;
 use crate::types::time::Instant;
 use crate::util::tables::Map;
@@ -24,6 +25,15 @@ struct Word {
 pub(in super::super) struct LastWords {
     sent: Map<Tag, Word>,
     failed: Vec<Word>,
+}
+
+impl Hosts {
+    pub(in crate::gateway) fn part(&mut self, to: VolumeAddress, paths: FormerPaths) {
+        for (token, answered) in paths.0 {
+            let step = AnswersStep::Read { answered };
+            self.shared.say_last_word(to, FenceChange::Answers { token, step });
+        }
+    }
 }
 
 impl Shared {

@@ -442,6 +442,9 @@ impl HostWrites {
                     parts.for_each(|(_, it)| it.answer = Answer::Withheld);
                 }
             }
+            AnswersStep::Read { answered } => {
+                self.take_all(path, 0..answered, |it| it.answer != Answer::Withheld);
+            }
             AnswersStep::Open => {
                 for part in listed.parts.values_mut() {
                     if let Answer::Asked { last, .. } = &mut part.answer {

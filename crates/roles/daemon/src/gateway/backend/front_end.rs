@@ -8,7 +8,8 @@ use std::task::Context;
 
 use twinsite_net::clock;
 use twinsite_protocol::gateway::{
-    CheckId, ConnectionId, Demand, HostEvent, HostRequest, Proof, Tag,
+    CheckId, ConnectionId, Demand, FormerPaths, GatewayInput, HostEvent, HostRequest, Proof, Tag,
+    VolumeAddress,
 };
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::time::Instant;
@@ -128,6 +129,11 @@ impl<F: FrontEnd> Intake<'_, F> {
         self.running.insert(tag, Running::new(ticket, handle.image, arrived, &request));
         let sent = HostEvent::Sent(tag, request, now.since(arrived));
         self.backend.machine.tell_of_host(now, handle.id, sent);
+    }
+
+    /// See [`GatewayInput::Parted`].
+    pub(in crate::gateway) fn part(&self, address: VolumeAddress, paths: FormerPaths) {
+        self.backend.machine.tell(GatewayInput::Parted(address, paths));
     }
 
     /// Answers a [`Notice::Check`]. `checks` is as above.

@@ -55,6 +55,9 @@ pub(super) struct Controller {
     pub(super) checks: Vec<(CheckId, u32, u64)>,
     /// Those that need an echo, each with its path and the count of pulses that is one.
     pub(super) echoes: Vec<(CheckId, u32, u64)>,
+    /// How many pulses had come when its I/O queue was last open, and when that last answered anything but a read.
+    pulses: u64,
+    pulses_at_answer: u64,
     pub(super) sizes: SizeQuestions,
     /// It tells the attendant of paths to open, and of sizes to ask for. Dropping it ends that.
     summons: watch::Sender<()>,
@@ -102,6 +105,8 @@ impl Controller {
             is_view_old,
             checks,
             echoes: Vec::new(),
+            pulses: 0,
+            pulses_at_answer: 0,
             sizes: SizeQuestions::default(),
             summons,
         };
@@ -339,10 +344,28 @@ impl Controller {
 
     /// Something has come that the host has sent after this `round` of checks had begun, and it has sent so many `pulses`.
     pub(super) fn note_host_seen(&mut self, round: u64, pulses: u64, intake: &Intake<'_, Nvme>) {
+        if self.stage != Stage::Spent {
+            self.pulses = pulses;
+        }
         let echoes = self.echoes.extract_if(.., |it| it.2 <= pulses);
         for (check, path, _) in self.checks.extract_if(.., |it| it.2 <= round).chain(echoes) {
             let handle = self.paths[&path].handle().expect("a path's checks end with it");
             intake.seen(handle, check, true, 0);
+        }
+    }
+
+    pub(super) fn note_answer(&mut self) {
+        self.pulses_at_answer = self.pulses;
+    }
+
+    /// The host has shut it down. One that had kept it for two keep-alives since its last answer has read that too.
+    pub(super) fn part(&mut self, intake: &Intake<'_, Nvme>) {
+        if self.pulses >= self.pulses_at_answer + 2 {
+            self.note_answer();
+            for path in self.paths.values() {
+                let paths = path.handle().map_or_else(|| path.former.clone(), Handle::paths);
+                intake.part(path.entitlement.address, paths);
+            }
         }
     }
 

@@ -246,6 +246,9 @@ impl Nvme {
             if has_spoken {
                 controller.note_host_seen(socket.empty_in, subsystem.pulses(queue), intake);
             }
+            if subsystem.is_shut_down(queue) {
+                controller.part(intake);
+            }
             controller.advance(now, subsystem, intake);
             controller.settle(subsystem);
         }
@@ -438,6 +441,11 @@ impl FrontEnd for Nvme {
         {
             self.with_controller(admin, |it| it.note_unserved(path));
             self.owner.iter().for_each(Waker::wake_by_ref);
+        }
+        if !matches!(result, Ok(Outcome::Read(_)))
+            && let Some(controller) = admin.and_then(|it| self.controllers.get_mut(&it))
+        {
+            controller.note_answer();
         }
         let served = self.shards.get_mut(&shard).expect("it has sockets");
         served.subsystem.complete(ticket, translate::answer(result));
