@@ -259,6 +259,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [deleted-file-stops-the-scrub](new-deleted-file-stops-the-scrub.md): A node's deleted file stops the scrub of the other copy.
 - [replaced-copy-drops-a-snapshots-block](new-replaced-copy-drops-a-snapshots-block.md): A replaced copy was dropped with the last good copy of a snapshot's block.
 - [resync-loses-its-room-for-a-moment](new-resync-loses-its-room-for-a-moment.md): A resync that seemed not to fit for a moment lost its room.
+- [H102](H102-staged-blocks-counted-twice.md): A block that was staged and then rewritten was counted twice, and the resync stopped for good.
 
 ## Promotion and diverged data
 - [L14](L14-resyncing-copy-promoted.md): A member that was being resynced was promoted as current, and the copy that had the writes was overwritten.
@@ -335,6 +336,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [split-stops-schedules-beside-other-snapshots](new-split-stops-schedules-beside-other-snapshots.md): A split still stops schedules in a group that has many other snapshots.
 - [step-back-stops-the-count](new-step-back-stops-the-count.md): After a step back to 0.4.0, schedules stopped and locks outlasted their date.
 - [undelete-gives-another-volume](new-undelete-gives-another-volume.md): After a restore of the catalog, `volume undelete` brought back an earlier holder of the name.
+- [L101](L101-purges-on-false-figures.md): A drain, or a sample that missed most of a volume, purged a deleted volume.
 
 ## Backups
 - [E6](E6-point-on-a-damaged-file.md): `backup update` confirmed a point that could not be restored.

@@ -20,6 +20,7 @@ use super::ancestry::Ancestry;
 use super::bad_sectors::BadSectors;
 use super::blocks::{BlockKind, DirtyBlocks};
 use super::dirty_map::DirtyMap;
+use super::staged_blocks::StagedBlocks;
 use super::written_sectors::WrittenSectors;
 use crate::log::snapshots::Snapshots;
 use crate::log::{Applied, Log};
@@ -32,8 +33,8 @@ use crate::types::resync::{Basis, ChunkId, Lineage, ResumePoint, StagingId};
 use crate::types::store::Digests;
 use crate::types::validate::{self, SPAN_MAX, Validate, Validity, in_range, require};
 use crate::types::version::Version;
-use crate::util::since_20;
 use crate::util::tables::SmallVec;
+use crate::util::{since_20, since_21};
 
 /// About how many bytes a range of zeros takes in a chunk.
 const RANGE_BYTES: u64 = 16;
@@ -85,6 +86,9 @@ pub(crate) struct DirtyLog {
     levels: BTreeMap<VolumeId, Index>,
     #[serde(default, with = "since_20")]
     ancestry: Option<Ancestry>,
+    /// What this member has staged in the layer `staging`.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    staged_blocks: StagedBlocks,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +97,22 @@ struct InFlight {
     volume: VolumeId,
     extents: Vec<Extent>,
     bytes: u64,
+}
+
+impl InFlight {
+    /// Notes the blocks that were sent. Those that did not fit are the last of its extents.
+    fn note_in(&self, staged: &mut StagedBlocks, dirty: &DirtyMap) {
+        let mut left = self.bytes;
+        for extent in &self.extents {
+            let sent = Extent { len: extent.len.min(left), ..*extent };
+            left -= sent.len;
+            match self.kind {
+                _ if sent.len == 0 => {}
+                BlockKind::Data => staged.note_data(dirty, self.volume, sent),
+                BlockKind::Zeros => staged.note_zeros(self.volume, sent),
+            }
+        }
+    }
 }
 
 /// An older log is raised before it serves, and its ancestry is then recalled.
@@ -204,7 +224,13 @@ impl DirtyLog {
     }
 
     pub(crate) fn maps_mut(&mut self) -> impl Iterator<Item = &mut DirtyMap> {
-        self.dirty.maps_mut().chain(self.ancestry.as_mut().and_then(Ancestry::map_mut))
+        let ancestry = self.ancestry.as_mut().and_then(Ancestry::map_mut);
+        self.dirty.maps_mut().chain(ancestry).chain(self.staged_blocks.maps_mut())
+    }
+
+    /// The record is too large to go with a seal. A member without it asks for more room than it needs.
+    pub(crate) fn forget_staged_blocks(&mut self) {
+        self.staged_blocks = StagedBlocks::default();
     }
 
     /// Leaves it to a comparison to find the dirty blocks of a volume of which nothing has been staged.
@@ -226,6 +252,11 @@ impl DirtyLog {
     /// The bytes of data that remain to be staged, which excludes zeros.
     pub(crate) fn data_bytes(&self) -> u64 {
         self.dirty.of(BlockKind::Data).bytes() + self.in_flight_bytes[BlockKind::Data as usize]
+    }
+
+    /// The part of that data which only replaces blocks that have been staged already.
+    pub(crate) fn rewritten_bytes(&self) -> u64 {
+        self.staged_blocks.rewritten_bytes().min(self.data_bytes())
     }
 
     /// About how many bytes it takes to send what remains. Zeros are sent as ranges without data.
@@ -268,6 +299,7 @@ impl DirtyLog {
                     self.track_sectors(volume, piece.extent(), log.snapshots());
                     self.dirty.note_written(volume, &piece);
                     self.bad_sectors.note_written(volume, piece.extent());
+                    self.follow_staged(volume, piece.extent());
                 }
             }
             // A replica from another timeline may already have this volume, with other contents.
@@ -300,6 +332,7 @@ impl DirtyLog {
                 for image in images.iter().chain([volume]) {
                     self.dirty.remove_volume(*image);
                     self.bad_sectors.remove_volume(*image);
+                    self.staged_blocks.remove_volume(*image);
                 }
                 self.uncompared.as_mut().map(|it| it.remove(volume));
                 self.levels.remove(volume);
@@ -321,6 +354,7 @@ impl DirtyLog {
                     if it.from != it.volume || !mutants::active(Mutant::ResyncOnlyVolumes) {
                         self.dirty.move_layer(it.from, it.to);
                     }
+                    self.staged_blocks.move_layer(it.from, it.to);
                 }
             }
             Applied::Repeat(..)
@@ -500,6 +534,7 @@ impl DirtyLog {
             }
             DirtyLogStep::Sent { id, kind, volume, extents } => {
                 self.dirty.remove_each(*volume, extents);
+                extents.iter().for_each(|extent| self.follow_staged(*volume, *extent));
                 let (kind, volume, bytes) = (*kind, *volume, total(extents));
                 self.in_flight_bytes[kind as usize] += bytes;
                 self.in_flight
@@ -519,6 +554,9 @@ impl DirtyLog {
                 (self.basis, self.staged) = (None, Some(*upto));
                 for (_, chunk) in self.in_flight.extract_if(..=upto.chunk, |_, _| true) {
                     self.in_flight_bytes[chunk.kind as usize] -= chunk.bytes;
+                    if log.version() >= Version::FACTS && log.has_image(chunk.volume) {
+                        chunk.note_in(&mut self.staged_blocks, self.dirty.of(BlockKind::Data));
+                    }
                     if mutants::active(Mutant::ForgetRedirtied) {
                         chunk.extents.iter().for_each(|it| self.dirty.remove(chunk.volume, *it));
                     }
@@ -550,7 +588,14 @@ impl DirtyLog {
     }
 
     fn mark(&mut self, kind: BlockKind, volume: VolumeId, extents: &[Extent]) {
-        extents.iter().for_each(|extent| self.dirty.add(kind, volume, *extent));
+        for extent in extents {
+            self.dirty.add(kind, volume, *extent);
+            self.follow_staged(volume, *extent);
+        }
+    }
+
+    fn follow_staged(&mut self, image: VolumeId, extent: Extent) {
+        self.staged_blocks.follow(self.dirty.of(BlockKind::Data), image, extent);
     }
 }
 
@@ -568,7 +613,9 @@ impl Validate for DirtyLog {
             copied_bytes,
             levels: _,
             ancestry,
+            staged_blocks,
         } = self;
+        staged_blocks.validate()?;
         basis.validate().and(staged.validate()).and(validate::counters([*copied_bytes]))?;
         dirty.validate().and(bad_sectors.validate()).and(ancestry.validate())?;
         uncompared.iter().flatten().try_for_each(|(_, from)| validate::block_or_end(*from))?;

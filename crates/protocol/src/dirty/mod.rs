@@ -9,6 +9,7 @@ pub(crate) mod dirty_map;
 pub(crate) mod restores;
 pub(crate) mod sealed;
 pub(crate) mod span;
+mod staged_blocks;
 pub(crate) mod writes;
 pub(crate) mod written_sectors;
 

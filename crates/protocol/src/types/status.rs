@@ -12,7 +12,7 @@ use crate::types::snapshot::{Locks, LogDate, SnapshotContents, SnapshotMark, Sna
 use crate::types::store::KeptId;
 use crate::types::time::WallTime;
 use crate::types::version::Version;
-use crate::util::since_20;
+use crate::util::{since_20, since_21};
 
 /// How a set of statuses, one for each group, has changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +174,9 @@ pub struct ResyncStatus {
     /// Whether it is the link's queue that holds it back.
     #[serde(default, with = "crate::util::since_20")]
     pub fills_link: bool,
+    /// The data among the bytes that remain which replaces staged blocks, and so needs no room.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub rewritten_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

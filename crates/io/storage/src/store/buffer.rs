@@ -3,7 +3,7 @@
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
-use super::leaf::Entry;
+use super::leaf::{Entry, Leaf};
 
 /// The most entries that a lookup unpacks at once.
 const RUN_MAX: usize = 256;
@@ -12,6 +12,13 @@ const RUN_MAX: usize = 256;
 /// to the memory that it points to.
 #[derive(Clone)]
 pub(super) struct List<T>(Option<Arc<[T]>>);
+
+/// The leaves of one tier of a zone, with the number of their entries.
+#[derive(Clone, Default)]
+pub(super) struct Leaves {
+    list: List<Leaf>,
+    pub(super) entries: u32,
+}
 
 /// Entries in block order, [packed](Entry::pack) relative to the start of their zone.
 #[derive(Clone, Default)]
@@ -41,6 +48,21 @@ impl<T> Deref for List<T> {
 
     fn deref(&self) -> &[T] {
         self.0.as_deref().unwrap_or_default()
+    }
+}
+
+impl From<Vec<Leaf>> for Leaves {
+    fn from(leaves: Vec<Leaf>) -> Leaves {
+        let entries = leaves.iter().map(|it| u32::from(it.entries)).fold(0, u32::saturating_add);
+        Leaves { list: leaves.into(), entries }
+    }
+}
+
+impl Deref for Leaves {
+    type Target = List<Leaf>;
+
+    fn deref(&self) -> &List<Leaf> {
+        &self.list
     }
 }
 

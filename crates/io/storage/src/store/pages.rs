@@ -1,7 +1,7 @@
 //! Rewrites a list of leaves that lie in one zone, in block order, and do not overlap.
 
 use super::allocator::Cause;
-use super::buffer::List;
+use super::buffer::Leaves;
 use super::edit::CheckpointContext;
 use super::leaf::{Entry, Leaf};
 use super::lookup::Damage;
@@ -23,7 +23,7 @@ pub(super) fn leaf_from(leaves: &[Leaf], block: u64) -> Option<&Leaf> {
 /// the entries replace are freed for `cause`.
 pub(super) fn rewrite<D: Disk>(
     context: &mut CheckpointContext<D>,
-    leaves: &mut List<Leaf>,
+    leaves: &mut Leaves,
     mut added: &[Entry],
     cleared: &Ranges,
     cause: Cause,

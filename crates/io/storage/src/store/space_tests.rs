@@ -82,6 +82,27 @@ fn a_deleted_snapshot_is_being_freed_until_all_its_blocks_are_back_even_across_r
     }
 }
 
+/// With four entries to a page, it has as many pages and zones as a volume with 10 GiB of data in 67.
+#[test]
+fn a_volume_with_a_few_dense_zones_among_sparse_ones_is_counted_exactly() {
+    let store = Shape { leaf_entries: 4, zone_blocks: 4096, ..GEOMETRY.store };
+    let disk = &mut SimDisk::new();
+    let mut node = recover(disk, Geometry { store, ..GEOMETRY }, NodeId(0), 1).unwrap();
+    let dense =
+        || (1..67).filter(|zone| zone % 5 != 0).take(10).flat_map(|it| it << 12..(it + 1) << 12);
+    write(&mut node, 0, (0..67).map(|zone| data(zone << 12)));
+    write(&mut node, 0, dense().map(data));
+    let stored = settle(&mut node, disk);
+    assert_eq!((stored, node.store.usage().bytes(image(0)) / BLOCK), (41_017, 41_017));
+
+    node.store.apply(Change::Pin { volume: image(0), snapshot: VolumeId(1) });
+    write(&mut node, 0, dense().take(4096).map(data));
+    write(&mut node, 0, (70..140).map(|zone| data(zone << 12)));
+    settle(&mut node, disk);
+    let held = Vec::from_iter(node.store.usage().snapshots().map(|it| it.2 / BLOCK));
+    assert_eq!(held, [4096]);
+}
+
 #[test]
 fn a_restart_goes_on_giving_back_trimmed_space() {
     let disk = &mut SimDisk::new();

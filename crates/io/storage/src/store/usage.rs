@@ -1,4 +1,4 @@
-//! Estimates how much data volumes hold.
+//! Counts how much data volumes hold, and estimates how much of it only their snapshots have.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,15 +9,11 @@ use twinsite_protocol::types::store::ImageId;
 
 use super::layer::Layer;
 use super::stacks::{Difference, LayerId};
-use super::zone::{Tier, Zone};
+use super::zone::Zone;
 use super::{Root, Space, Store};
 
-/// The number of paged entries is extrapolated from about this many leaves of as many zones, so that
-/// an estimate costs little for each layer.
-const SAMPLE: usize = 16;
-
-/// A layer with at most this many leaves, or about 4 GiB, is counted in full.
-const COUNTED_LEAVES_MAX: usize = 4096;
+/// A layer may have millions of trims. What they hide is found for at most this many of each length.
+const SAMPLE: usize = 1024;
 
 /// The bytes in so many holes are counted. A few trims always leave some.
 pub(super) const FEW_HOLES: usize = 64;
@@ -39,9 +35,9 @@ impl Store {
 }
 
 impl Usage {
-    /// An estimate of the volume's bytes of data, without the writes since the last checkpoint. It
+    /// The volume's bytes of data, without the writes since the last checkpoint. It
     /// includes overwritten blocks that have not been freed yet, but not those that a clone shares with its origin.
-    pub fn estimate_bytes(&self, volume: ImageId) -> u64 {
+    pub fn bytes(&self, volume: ImageId) -> u64 {
         self.root.stacks.stack(volume).iter().map(|layer| self.blocks_in(*layer) * BLOCK).sum()
     }
 
@@ -51,7 +47,7 @@ impl Usage {
     }
 
     /// Each snapshot with its volume, and an estimate of the bytes that it is the last to have. The
-    /// volume's [`estimate_bytes`](Usage::estimate_bytes) includes those. One that a rollback or a clone
+    /// volume's [`bytes`](Usage::bytes) includes those. One that a rollback or a clone
     /// has put to use again counts as holding nothing.
     pub fn snapshots(&self) -> impl Iterator<Item = (ImageId, ImageId, u64)> {
         let Root { stacks, layers, .. } = &*self.root;
@@ -67,15 +63,14 @@ impl Usage {
             let mut blocks: u64 = above.iter().map(|layer| self.hidden_by(layer, &beneath)).sum();
             beneath.clear();
             for layer in saved(&undone) {
-                blocks +=
-                    estimate_entries(&layer.zones).saturating_sub(self.hidden_by(layer, &beneath));
+                blocks += entries(layer).saturating_sub(self.hidden_by(layer, &beneath));
                 beneath.push(layer);
             }
             (snapshot, volume, blocks * BLOCK)
         })
     }
 
-    /// Each volume, with an estimate of the bytes that it and its snapshots share with no clone.
+    /// Each volume, with the bytes that it and its snapshots share with no clone.
     pub fn unshared(&self) -> impl Iterator<Item = (ImageId, u64)> {
         let (stacks, mut shared) = (&self.root.stacks, BTreeSet::new());
         for (volume, stack) in stacks.images() {
@@ -88,7 +83,7 @@ impl Usage {
         })
     }
 
-    /// An estimate of the bytes in each layer that a resync has staged, with its volume.
+    /// The bytes in each layer that a resync has staged, with its volume.
     pub fn staged(&self) -> impl Iterator<Item = (ImageId, u64)> {
         self.root.stacks.all_staged().map(|(volume, layer)| (volume, self.blocks_in(layer) * BLOCK))
     }
@@ -105,8 +100,8 @@ impl Usage {
 
     /// It takes a layer to have replaced whatever lay in the same ranges.
     fn hidden_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
-        let overwritten =
-            extrapolate(layer, |span, entries| self.entries_of(beneath, span, entries));
+        let overwritten: u64 =
+            layer.zones.iter().map(|it| self.entries_of(beneath, it.span(), it.entries())).sum();
         let hidden = |run: &Range<u64>| self.entries_of(beneath, run.clone(), run.end - run.start);
         overwritten + sum_over_runs(layer.marks.zeros.iter(), hidden)
     }
@@ -122,18 +117,8 @@ impl Usage {
     }
 
     fn blocks_in(&self, layer: LayerId) -> u64 {
-        self.root.layers.get(&layer).map_or(0, |layer| estimate_entries(&layer.zones))
+        self.root.layers.get(&layer).map_or(0, |layer| entries(layer))
     }
-}
-
-/// Scales up to the layer what `count` says of some of its zones, given each one's span and entries.
-fn extrapolate(layer: &Layer, count: impl Fn(Range<u64>, u64) -> u64) -> u64 {
-    let (mut counted, mut sampled) = (0, 0);
-    for zone in sample(&layer.zones) {
-        let entries = estimate_entries(std::slice::from_ref(zone));
-        (counted, sampled) = (counted + count(zone.span(), entries), sampled + entries);
-    }
-    estimate_entries(&layer.zones) * counted / sampled.max(1)
 }
 
 /// Estimates the sum of what `count` says of each run. A run stands only for others of about its length, since
@@ -155,25 +140,11 @@ fn sum_over_runs(
 fn entries_within(zone: &Zone, blocks: &Range<u64>) -> u64 {
     let span = zone.span();
     let common = span.end.min(blocks.end).saturating_sub(span.start.max(blocks.start));
-    estimate_entries(std::slice::from_ref(zone)) * common / (span.end - span.start).max(1)
+    zone.entries() * common / (span.end - span.start).max(1)
 }
 
-fn estimate_entries(zones: &[Zone]) -> u64 {
-    let paged = Vec::from_iter(zones.iter().map(|it| it.leaves(Tier::Base)));
-    let paged = Vec::from_iter(paged.into_iter().filter(|leaves| !leaves.is_empty()));
-    let all_leaves: usize = paged.iter().map(|leaves| leaves.len()).sum();
-    let waiting: usize = zones.iter().map(Zone::waiting).sum();
-    if all_leaves <= COUNTED_LEAVES_MAX {
-        let leaves = paged.iter().flat_map(|leaves| leaves.iter());
-        return leaves.map(|leaf| u64::from(leaf.entries)).sum::<u64>() + waiting as u64;
-    }
-    let (mut entries, mut leaves) = (0, 0);
-    for all in sample(&paged) {
-        let sampled: u64 = sample(all).map(|leaf| u64::from(leaf.entries)).sum();
-        entries += sampled * all.len() as u64 / sample(all).len() as u64;
-        leaves += all.len() as u64;
-    }
-    entries * all_leaves as u64 / leaves.max(1) + waiting as u64
+fn entries(layer: &Layer) -> u64 {
+    layer.zones.iter().map(Zone::entries).sum()
 }
 
 fn sample<T>(all: &[T]) -> impl ExactSizeIterator<Item = &T> {
@@ -182,8 +153,8 @@ fn sample<T>(all: &[T]) -> impl ExactSizeIterator<Item = &T> {
 
 #[test]
 fn one_long_trim_does_not_stand_for_many_short_ones() {
-    let short = || (0..100).map(|it| 2000 + 2 * it..2001 + 2 * it);
+    let short = || (0..10_000).map(|it| 2000 + 2 * it..2001 + 2 * it);
     let len = |run: &Range<u64>| run.end - run.start;
-    assert_eq!(sum_over_runs(std::iter::once(0..1024).chain(short()), len), 1124);
-    assert_eq!(sum_over_runs(short().chain(std::iter::once(4096..5120)), len), 1124);
+    assert_eq!(sum_over_runs(std::iter::once(0..1024).chain(short()), len), 11_024);
+    assert_eq!(sum_over_runs(short().chain(std::iter::once(40_000..41_024)), len), 11_024);
 }

@@ -14,7 +14,7 @@ use std::mem::take;
 use std::ops::Range;
 
 use super::allocator::Cause;
-use super::buffer::{self, Buffer, List};
+use super::buffer::{self, Buffer, Leaves};
 use super::edit::CheckpointContext;
 use super::layer::{self, Marks};
 use super::leaf::{Entry, Leaf};
@@ -28,8 +28,8 @@ pub(super) struct Zone {
     /// Its first block.
     pub(super) start: u64,
     pub(super) buffer: Buffer,
-    pub(super) spill: List<Leaf>,
-    pub(super) base: List<Leaf>,
+    pub(super) spill: Leaves,
+    pub(super) base: Leaves,
     /// Whether a fold has hidden blocks, whose space should go back to the file system.
     pub(super) hides_dropped: bool,
 }
@@ -78,10 +78,15 @@ impl Zone {
 
     /// The number of entries that have not reached the base.
     pub(super) fn waiting(&self) -> usize {
-        self.buffer.len() + self.spill.iter().map(|leaf| usize::from(leaf.entries)).sum::<usize>()
+        self.buffer.len() + self.spill.entries as usize
     }
 
-    pub(super) fn leaves(&self, tier: Tier) -> &List<Leaf> {
+    /// The number of entries in all tiers, and so of the data blocks that the zone owns.
+    pub(super) fn entries(&self) -> u64 {
+        self.waiting() as u64 + u64::from(self.base.entries)
+    }
+
+    pub(super) fn leaves(&self, tier: Tier) -> &Leaves {
         match tier {
             Tier::Spill => &self.spill,
             Tier::Base => &self.base,

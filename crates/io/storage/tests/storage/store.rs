@@ -632,18 +632,18 @@ proptest! {
 }
 
 #[test]
-fn the_estimate_of_a_volumes_data_follows_writes_and_trims() {
+fn the_count_of_a_volumes_data_follows_writes_and_trims() {
     let mut rig = Rig::new(Geometry::PRODUCTION.with_journal_bytes(1 << 20));
     let (blocks, per_block) = (10_000, BLOCK / SECTOR);
-    let mut estimate_after = |ops: Vec<Op>| {
+    let mut count_after = |ops: Vec<Op>| {
         rig.run(ops);
         rig.tidy_up();
-        assert_eq!(rig.store.usage().estimate_bytes(image_id(1)), 0);
-        rig.store.usage().estimate_bytes(image_id(0)) / BLOCK
+        assert_eq!(rig.store.usage().bytes(image_id(1)), 0);
+        rig.store.usage().bytes(image_id(0)) / BLOCK
     };
     let run = |n: u64| write(n * 200 * per_block..(n * 200 + 100) * per_block, Sector::Data(1));
-    let written = estimate_after((0..blocks / 100).map(run).collect());
-    assert!(written.abs_diff(blocks) < blocks / 5, "{written}");
-    let trimmed = estimate_after(vec![write(0..blocks * per_block, Sector::Zero)]);
-    assert!(trimmed.abs_diff(blocks / 2) < blocks / 5, "{trimmed}");
+    let written = count_after((0..blocks / 100).map(run).collect());
+    assert_eq!(written, blocks);
+    let trimmed = count_after(vec![write(0..blocks * per_block, Sector::Zero)]);
+    assert_eq!(trimmed, blocks / 2);
 }

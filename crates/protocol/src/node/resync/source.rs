@@ -58,7 +58,7 @@ const COMPARISON_COST: u64 = PART_MAX;
 /// How often the source asks for the joiner's free space, unless it hears of that anyway.
 const ASK_SPACE_PERIOD: Duration = Duration::from_millis(500);
 
-/// A joiner frees a block that it has set aside only at a checkpoint after that block has been
+/// A joiner frees a block that it has staged or set aside only at a checkpoint after that block has been
 /// staged again. So it needs room for one part in this many of them, up to a limit.
 const RESTAGED_PARTS: u64 = 8;
 const RESTAGED_MAX: u64 = 1 << 30;
@@ -480,14 +480,20 @@ impl Source {
         }
     }
 
+    /// The room that the rest of the resync takes at the joiner. A block that replaces a staged one takes none.
     /// If the joiner frees less than it has estimated, the resync stops when its room runs out.
     fn space_needed(&self, cx: &Cx) -> u64 {
         let dirty_log = self.dirty_log(cx);
         let summed = self.summed_bytes.min(dirty_log.dirty.of(BlockKind::Zeros).bytes());
-        let staged = dirty_log.data_bytes().saturating_add(summed);
-        let all = staged.saturating_mul(1 + u64::from(self.joiner_exports));
-        let least = (self.joiner_set_aside / RESTAGED_PARTS).min(RESTAGED_MAX);
-        all.saturating_sub(self.joiner_set_aside).max(all.min(least))
+        let to_stage = dirty_log.data_bytes().saturating_add(summed);
+        let copies = 1 + u64::from(self.joiner_exports);
+        let all = to_stage.saturating_mul(copies);
+        let replaced = dirty_log
+            .rewritten_bytes()
+            .saturating_mul(copies)
+            .saturating_add(self.joiner_set_aside);
+        let least = (replaced / RESTAGED_PARTS).min(RESTAGED_MAX);
+        all.saturating_sub(replaced).max(all.min(least))
     }
 
     fn is_paused(cx: &Cx) -> bool {

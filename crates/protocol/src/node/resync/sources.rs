@@ -335,6 +335,7 @@ impl Sources {
                 copied_bytes: dirty_log.map_or(0, |dirty_log| dirty_log.copied_bytes),
                 zero_bytes: dirty_log.map_or(0, |it| it.remaining_bytes() - it.data_bytes()),
                 fills_link: self.running.get(&joiner).is_some_and(|it| it.fills_link),
+                rewritten_bytes: dirty_log.map_or(0, |it| it.rewritten_bytes()),
             }
         };
         ours.map(|placement| status(placement.node)).collect()

@@ -433,6 +433,7 @@ impl DurableReplica {
         dirty_logs
             .retain(|node, it| *node != joiner && it.bad_sectors.encoded_len() <= SEALED_MAP_MAX);
         for (absent, dirty_log) in &mut dirty_logs {
+            dirty_log.forget_staged_blocks();
             if let Some(rest) = transfer.rest_of(*absent, &dirty_log.dirty) {
                 dirty_log.dirty = rest;
                 partial.push(*absent);

@@ -3,6 +3,7 @@
 
 use super::source::Source;
 use super::*;
+use crate::dirty::dirty_log::DirtyLog;
 use crate::dirty::{DirtyLogStep, blocks};
 use crate::log::Entry;
 use crate::membership::AcceptorStep;
@@ -153,6 +154,63 @@ fn queued_chunks_are_dropped_when_their_attempt_ends() {
         assert!(!cx.shared.resync.path(OTHER).is_empty());
         source.stop(cx);
         assert!(cx.shared.resync.path(OTHER).is_empty());
+    });
+}
+
+#[test]
+fn a_block_that_is_staged_and_then_rewritten_needs_no_more_room() {
+    use crate::log::Applied;
+    use crate::types::status::ResyncState;
+
+    as_survivor(|cx, _| {
+        cx.record(Step::Append(Entry::Version(Version::FACTS)));
+        cx.record(Step::Commit(Index(2)));
+        let write = |cx: &mut Cx, blocks| {
+            let Extent { offset, len } = Extent::of_blocks(blocks);
+            let piece = Piece { offset, content: Content::Data(vec![1; len as usize].into()) };
+            let (logs, log) = (&mut cx.durable.dirty_logs, &cx.durable.log);
+            DirtyLog::note_applied_in_all(logs, &Applied::Grown(VOLUME, piece.into()), log);
+        };
+        // Each time it is a new attempt that asks, and the joiner has no room.
+        let needed = |cx: &mut Cx| {
+            let view_nonce = cx.shared.new_view_nonce();
+            let mut source = Source::start(cx, OTHER, view_nonce);
+            let begun = ResyncMessage::Begun {
+                shared: Default::default(),
+                new_clones: Default::default(),
+                reached: ChunkId(1),
+                room: 0,
+                set_aside: 0,
+                gives_up: false,
+                store_at: None,
+            };
+            source.handle_message(cx, begun);
+            source.advance(cx, false);
+            match source.state(cx.now, source.dirty_log(cx)) {
+                ResyncState::NoRoom { needed, .. } => needed / BLOCK,
+                other => panic!("{other:?}"),
+            }
+        };
+        write(cx, 0..100);
+        assert_eq!(needed(cx), 100);
+        let (id, kind, volume) = (ChunkId(1), blocks::BlockKind::Data, VOLUME);
+        let upto = ResumePoint { attempt: Attempt(1), chunk: id };
+        for step in [
+            DirtyLogStep::Sent { id, kind, volume, extents: vec![Extent::of_blocks(0..90)] },
+            DirtyLogStep::Unsent { id, volume, extents: vec![Extent::of_blocks(80..90)] },
+            DirtyLogStep::Staged { upto, payload: 80 * BLOCK },
+        ] {
+            cx.record(Step::DirtyLog(OTHER, step));
+        }
+        assert_eq!(needed(cx), 20);
+        write(cx, 0..105);
+        assert_eq!(needed(cx), 25);
+        let extents = vec![Extent::of_blocks(0..8)];
+        cx.record(Step::DirtyLog(
+            OTHER,
+            DirtyLogStep::Sent { id: ChunkId(2), kind, volume, extents },
+        ));
+        assert_eq!(needed(cx), 25);
     });
 }
 

@@ -79,7 +79,7 @@ impl UsageMeter {
 fn measure(usage: &Usage, last_first: Option<GroupId>) -> Vec<CopyUsage> {
     let mut copies = Copies::default();
     for volume in usage.volumes() {
-        copies.of(volume.group).volumes.insert(volume.volume, usage.estimate_bytes(volume));
+        copies.of(volume.group).volumes.insert(volume.volume, usage.bytes(volume));
     }
     for (snapshot, volume, bytes) in usage.snapshots() {
         let (copy, id) = (copies.of(volume.group), SnapshotId::of(snapshot.volume, volume.volume));

@@ -87,8 +87,8 @@ pub(super) fn claims(state: &State) -> HashMap<NodeId, Space> {
     claims
 }
 
-/// What each copy that is behind has yet to stage. Holes and trims take no room, so that is at most its
-/// source's data.
+/// The room that each copy that is behind has yet to take. Holes, trims and blocks that replace staged ones
+/// take none, so that is at most its source's data.
 pub(super) fn resync_needs<'a>(
     state: &'a State,
     group: &'a Group,
@@ -100,7 +100,10 @@ pub(super) fn resync_needs<'a>(
         let most = move || state.usage.of_copy(source.placement.node, group.id);
         (source.resyncs.iter())
             .filter(move |it| !is_member(it.joiner) && group.wants(it.joiner))
-            .map(move |it| (it.joiner, it.remaining_bytes.min(most())))
+            .map(move |it| {
+                let without_room = it.zero_bytes.saturating_add(it.rewritten_bytes);
+                (it.joiner, it.remaining_bytes.saturating_sub(without_room).min(most()))
+            })
     })
 }
 

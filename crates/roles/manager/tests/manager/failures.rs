@@ -67,6 +67,7 @@ fn a_split_is_followed_from_start_to_finish() {
     let resync = ResyncStatus {
         zero_bytes: 0,
         fills_link: false,
+        rewritten_bytes: 0,
         joiner: B0,
         state: ResyncState::Copying,
         remaining_bytes,

@@ -48,6 +48,7 @@ fn the_cap_is_shared_by_the_nodes_that_send() {
         let resync = ResyncStatus {
             zero_bytes: 0,
             fills_link: false,
+            rewritten_bytes: 0,
             joiner,
             state,
             remaining_bytes: 9,
@@ -238,6 +239,7 @@ fn expect_one_move_back_in_a_crossed_group(old_is_draining: bool, new_was_member
         let resync = |joiner| ResyncStatus {
             zero_bytes: 0,
             fills_link: false,
+            rewritten_bytes: 0,
             joiner,
             state,
             remaining_bytes: 2,

@@ -175,3 +175,37 @@ fn no_more_deleted_volumes_are_purged_than_make_enough_room() {
     await_housekeeping(&lab);
     assert_eq!(column(&lab, "volume list --deleted", "name"), ["later"]);
 }
+
+#[test]
+fn a_move_of_a_mirrored_group_purges_no_deleted_volume() {
+    let lab = Lab::up("--nodes-per-site 2 --lanes 1");
+    lab.add_volume("v", "g", "a", "1GiB");
+    lab.add_volume("w", "h", "a", "1GiB");
+    let [source, target] = ["g", "h"].map(|group| {
+        let copies = lab.group(group)["copies"].as_array().unwrap().clone();
+        copies.iter().find(|it| it["site"] == "b").unwrap()["node"].as_str().unwrap().to_owned()
+    });
+    assert_ne!(source, target);
+    let free_bytes = || {
+        let nodes = lab.report("capacity")["nodes"].as_array().unwrap().clone();
+        nodes.iter().find(|it| it["name"] == target).unwrap()["free_bytes"].as_u64().unwrap()
+    };
+    lab.control(&format!("disk-fault {target} small")).succeeds();
+    eventually("the disk is small", || free_bytes() < 256 * MIB);
+    let room = free_bytes() / MIB;
+    let data = lab.fill("a", "w", 0, 40 * MIB);
+    lab.admin("volume delete w --force").succeeds();
+    lab.fill("a", "v", 0, MIB);
+    lab.admin("resync pause").succeeds();
+    lab.admin(&format!("node drain {source}")).succeeds();
+    eventually("the move has begun", || lab.group("g")["resync"]["state"] == "paused");
+    // The purge would make just the room that the move lacks.
+    let mut host = lab.connect("a", "v");
+    (0..room - 20).for_each(|at| host.write(at * MIB, &noise(at, MIB)).unwrap());
+    eventually("the deleted volume is stored", || free_bytes() < (room - 30) * MIB);
+    lab.admin("resync resume").succeeds();
+    eventually("it lacks room", || lab.group("g")["resync"]["short_of_space"][0].is_object());
+    await_housekeeping(&lab);
+    lab.admin("volume undelete w").succeeds();
+    lab.expect_contents("b", "w", &data);
+}

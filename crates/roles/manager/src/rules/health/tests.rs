@@ -102,6 +102,7 @@ impl Fixture {
         self.copies.last_mut().unwrap().resyncs.push(ResyncStatus {
             zero_bytes: 0,
             fills_link: false,
+            rewritten_bytes: 0,
             joiner: node(joiner),
             state,
             remaining_bytes: 30,

@@ -28,6 +28,8 @@ pub(super) struct Copy<'a> {
     pub group: &'a Group,
     pub placement: Placement,
     pub is_member: bool,
+    /// Whether its site has a member of each of the group's shards.
+    is_site_whole: bool,
 }
 
 impl<'a> Disk<'a> {
@@ -37,7 +39,11 @@ impl<'a> Disk<'a> {
         for group in state.wanted.groups() {
             let Some(config) = state.config(group.id) else { continue };
             for &placement in group.holders() {
-                let copy = Copy { group, placement, is_member: config.has(placement.node) };
+                let is_member = config.has(placement.node);
+                let mut shards = config.members.iter().map(|it| it.shard);
+                let is_site_whole =
+                    shards.all(|it| config.site_leader(it, placement.site).is_some());
+                let copy = Copy { group, placement, is_member, is_site_whole };
                 copies.entry(placement.node.disk()).or_default().push(copy);
             }
         }
@@ -118,13 +124,14 @@ impl<'a> Disk<'a> {
     }
 
     /// The least that lets one group go on, by its sources' word. It is zero while a resync runs, since
-    /// that gives its room back.
+    /// that gives its room back. A move, or a second copy, can wait while its site has the whole group.
     fn lacking_for_resync(&self) -> u64 {
         let mut needs = HashMap::<_, u64>::new();
         for joiner in self.copies.iter().filter(|it| !it.is_member) {
             for resync in self.resyncs(joiner) {
                 match resync.state {
                     ResyncState::Comparing | ResyncState::Copying => return 0,
+                    ResyncState::NoRoom { .. } if joiner.is_site_whole => {}
                     ResyncState::NoRoom { needed, .. } => {
                         let need = needs.entry(joiner.group.id).or_default();
                         *need = need.saturating_add(needed);
@@ -146,7 +153,7 @@ impl<'a> Disk<'a> {
     /// How much of a volume the copy certainly has to stage, since no report says which volumes are dirty:
     /// what it lacks of the volume's data, or the part of its need that the rest of the shard cannot explain.
     pub(super) fn least_to_stage(&self, copy: &Copy<'a>, volume: &Volume) -> u64 {
-        let Copy { group, placement, is_member: false } = copy else { return 0 };
+        let Copy { group, placement, is_member: false, .. } = copy else { return 0 };
         let used = self.state.used_by_volume(group, volume).unwrap_or(0);
         let held = self.state.usage.held(placement.node, group.id, volume.spec.id);
         let others = self.state.used_by_shard(group.id, placement.shard).saturating_sub(used);
