@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinsite_protocol::types::ids::VolumeId;
+use twinsite_protocol::types::snapshot::SnapshotId;
 
 use super::CopyUsage;
 
@@ -14,6 +15,13 @@ pub enum Figure {
     Unshared(VolumeId),
     /// What the lane has freed, and the file system has yet to get back. One copy says it for the lane.
     Returning,
+    /// What the snapshot and all older ones have between them. No write changes it. This figure and the next
+    /// two come only from a node that has no space free, and that has checked them against its index.
+    UpTo(SnapshotId),
+    /// What the snapshot was the first to have, and the volumes have no longer.
+    Replaced(SnapshotId),
+    /// How much of what the snapshot is said to hold may be later writes to its holes.
+    Doubtful(SnapshotId),
 }
 
 impl CopyUsage {
@@ -35,6 +43,9 @@ impl Figure {
             Figure::Staged => (1, 0),
             Figure::Unshared(volume) => (4, volume.0),
             Figure::Returning => (14, 0),
+            Figure::UpTo(snapshot) => (2, snapshot.0),
+            Figure::Replaced(snapshot) => (3, snapshot.0),
+            Figure::Doubtful(snapshot) => (5, snapshot.0),
         };
         VolumeId(id ^ (kind << 60))
     }

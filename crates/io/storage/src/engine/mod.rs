@@ -71,7 +71,7 @@ pub struct Engine {
     journal: JournalHandle,
     performer: Arc<Performer>,
     /// Declared last, so that the channels are closed before its destructor waits for the threads.
-    _threads: Threads,
+    threads: Threads,
 }
 
 impl Engine {
@@ -120,10 +120,14 @@ impl Engine {
         move |ops| performer.upgrade().expect("the engine is open").perform(ops.drain(..))
     }
 
-    /// Returns a function by which any thread can get the store's current [`Usage`].
-    pub fn usage_reader(&self) -> impl Fn() -> Usage + Send + use<> {
-        let store = self.performer.store.clone();
-        move || lock(&store).usage()
+    /// Returns a function by which any thread can get the store's current [`Usage`]. Its argument says
+    /// whether that is to check its estimates against the index, and so wait for the disk.
+    pub fn usage_reader(&self) -> impl Fn(bool) -> Usage + Send + use<> {
+        let (store, disk) = (self.performer.store.clone(), self.threads.context().disk);
+        move |is_checked| {
+            let usage = lock(&store).usage();
+            if is_checked { usage.checked_on(disk.clone()) } else { usage }
+        }
     }
 
     /// Returns a function by which any thread can [say](crate::Store::set_short) whether the disk is short
@@ -202,7 +206,7 @@ impl Engine {
         let readers = Readers::start(&mut threads)?;
         let performer =
             Performer { store, readers, journal: journal.jobs.clone(), checkpointer: to_saver };
-        let engine = Engine { journal, performer: performer.into(), _threads: threads };
+        let engine = Engine { journal, performer: performer.into(), threads };
         Ok((engine, durable_state, last))
     }
 }

@@ -36,6 +36,7 @@ mod leak_search;
 mod lookup;
 mod mask;
 mod max_tree;
+mod overlap;
 mod overlay;
 mod page_cache;
 mod pages;

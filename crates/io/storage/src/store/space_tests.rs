@@ -231,3 +231,18 @@ fn known_issue_a_checkpoint_of_one_write_saves_all_of_its_layers_trims_again() {
     save(&mut node, disk);
     assert!(disk.bytes_written() - before < 1 << 20, "the checkpoint has repeated the trims");
 }
+
+#[test]
+fn what_a_volume_replaces_of_its_rollbacks_snapshot_counts_unless_a_clone_has_it() {
+    let (disk, volume, snapshot) = (&mut SimDisk::new(), image(0), VolumeId(1));
+    let mut node = filled(disk);
+    node.store.apply(Change::Pin { volume, snapshot });
+    node.store.apply(Change::Pin { volume, snapshot: VolumeId(2) });
+    node.store.apply(Change::Restore { volume, snapshot });
+    write(&mut node, 0, (0..BLOCKS).map(data));
+    settle(&mut node, disk);
+    assert_eq!(node.store.usage().replaced_bytes(image(1), volume), BLOCKS * BLOCK);
+    node.store.apply(Change::Restore { volume: image(9), snapshot });
+    settle(&mut node, disk);
+    assert_eq!(node.store.usage().replaced_bytes(image(1), volume), 0);
+}

@@ -1,5 +1,6 @@
 //! Counts how much data volumes hold, and estimates how much of it only their snapshots have.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,9 +9,11 @@ use twinsite_protocol::types::extent::BLOCK;
 use twinsite_protocol::types::store::ImageId;
 
 use super::layer::Layer;
+use super::overlap::Sampler;
 use super::stacks::{Difference, LayerId};
 use super::zone::Zone;
 use super::{Root, Space, Store};
+use crate::disk::FileDisk;
 
 /// A layer may have millions of trims. What they hide is found for at most this many of each length.
 const SAMPLE: usize = 1024;
@@ -24,17 +27,23 @@ pub struct Usage {
     root: Arc<Root>,
     holes: usize,
     hole_blocks: u64,
+    sampler: Option<RefCell<Sampler>>,
 }
 
 impl Store {
     pub fn usage(&self) -> Usage {
         let hole_blocks =
             self.taken_hole_blocks + self.space.as_ref().map_or(0, Space::hole_blocks);
-        Usage { root: self.root.clone(), holes: self.holes(), hole_blocks }
+        Usage { root: self.root.clone(), holes: self.holes(), hole_blocks, sampler: None }
     }
 }
 
 impl Usage {
+    /// Has the estimates of what snapshots hold checked against the index, so that they wait for the disk.
+    pub(crate) fn checked_on(self, disk: FileDisk) -> Usage {
+        Usage { sampler: Some(Sampler::new(disk).into()), ..self }
+    }
+
     /// The volume's bytes of data, without the writes since the last checkpoint. It
     /// includes overwritten blocks that have not been freed yet, but not those that a clone shares with its origin.
     pub fn bytes(&self, volume: ImageId) -> u64 {
@@ -70,6 +79,44 @@ impl Usage {
         })
     }
 
+    /// An estimate of the bytes that the snapshot was the first to have, and that its volume has no longer.
+    pub fn replaced_bytes(&self, snapshot: ImageId, volume: ImageId) -> u64 {
+        let Root { stacks, layers, .. } = &*self.root;
+        let (stack, live) = (stacks.stack(snapshot), stacks.image(volume));
+        let Some((_, beneath)) =
+            stack.split_last().filter(|_| !stacks.has_clone_on(snapshot, volume))
+        else {
+            return 0;
+        };
+        let replaced = |id: &LayerId| {
+            let (layer, blocks) = (layers.get(id)?, self.blocks_in(*id));
+            let Some(at) = live.iter().position(|it| it == id) else { return Some(blocks) };
+            let later = Vec::from_iter(live[at + 1..].iter().filter_map(|id| layers.get(id)));
+            // What two layers have in common is estimated alike from either side.
+            let mut hidden = self.overwritten_by(layer, &later);
+            for trimming in later {
+                hidden += if hidden < blocks { self.trimmed_by(trimming, &[layer]) } else { 0 };
+            }
+            Some(hidden.min(blocks))
+        };
+        stack[stacks.shared_depth(beneath)..].iter().filter_map(replaced).sum::<u64>() * BLOCK
+    }
+
+    /// How much of the estimate in [`snapshots`](Usage::snapshots) may be writes that only filled holes.
+    pub fn doubtful_bytes(&self, snapshot: ImageId, volume: ImageId) -> u64 {
+        let Root { stacks, layers, .. } = &*self.root;
+        let next = stacks.image_after(snapshot, volume);
+        let (beneath, above) = next.split_at(stacks.difference(&next, snapshot).shared);
+        let beneath = Vec::from_iter(beneath.iter().filter_map(|id| layers.get(id)));
+        let doubtful = |span: Range<u64>, entries: u64| {
+            let len = span.end - span.start;
+            let covered = self.entries_of(&beneath, span, len);
+            entries.min(covered) - entries.min(len).saturating_sub(len - covered)
+        };
+        let above = above.iter().filter_map(|id| layers.get(id));
+        above.flat_map(|it| &it.zones).map(|it| doubtful(it.span(), it.entries()) * BLOCK).sum()
+    }
+
     /// Each volume, with the bytes that it and its snapshots share with no clone.
     pub fn unshared(&self) -> impl Iterator<Item = (ImageId, u64)> {
         let (stacks, mut shared) = (&self.root.stacks, BTreeSet::new());
@@ -98,12 +145,39 @@ impl Usage {
         self.root.is_freeing() || self.holes > FEW_HOLES
     }
 
-    /// It takes a layer to have replaced whatever lay in the same ranges.
+    /// Unless it is checked, it takes a layer to have replaced whatever lay in the same ranges.
     fn hidden_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
-        let overwritten: u64 =
+        self.overwritten_by(layer, beneath) + self.trimmed_by(layer, beneath)
+    }
+
+    fn overwritten_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
+        let estimate =
             layer.zones.iter().map(|it| self.entries_of(beneath, it.span(), it.entries())).sum();
+        self.check(estimate, [layer], |sampler, block| {
+            sampler.has(&self.root, beneath.iter().map(|it| it.as_ref()), block)
+        })
+    }
+
+    fn trimmed_by(&self, layer: &Layer, beneath: &[&Arc<Layer>]) -> u64 {
+        let trims = Vec::from_iter(layer.marks.zeros.iter());
         let hidden = |run: &Range<u64>| self.entries_of(beneath, run.clone(), run.end - run.start);
-        overwritten + sum_over_runs(layer.marks.zeros.iter(), hidden)
+        let estimate = sum_over_runs(trims.iter().cloned(), hidden);
+        self.check(estimate, beneath.iter().map(|it| it.as_ref()), |_, block| {
+            let run = trims.get(trims.partition_point(|it| it.end <= block));
+            Some(run.is_some_and(|it| it.contains(&block)))
+        })
+    }
+
+    fn check<'a>(
+        &self,
+        estimate: u64,
+        layers: impl IntoIterator<Item = &'a Layer>,
+        is_hit: impl Fn(&mut Sampler, u64) -> Option<bool>,
+    ) -> u64 {
+        let sampler = self.sampler.as_ref().filter(|_| estimate > 0);
+        let checked =
+            sampler.and_then(|it| it.borrow_mut().check(&self.root, estimate, layers, is_hit));
+        checked.unwrap_or(estimate)
     }
 
     /// How many entries the layers have among `blocks`, up to `most`.

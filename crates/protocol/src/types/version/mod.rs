@@ -92,6 +92,9 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::FACTS, "ResyncMessage", "GiveBack"),
     (Version::FACTS, "Turn", "GiveBack"),
     (Version::FACTS, "ClaimKind", "Unattended"),
+    (Version::FACTS, "Figure", "UpTo"),
+    (Version::FACTS, "Figure", "Replaced"),
+    (Version::FACTS, "Figure", "Doubtful"),
 ];
 
 /// What to tell an operator who tries to run this build beside one from before [`Version::OLDEST`].

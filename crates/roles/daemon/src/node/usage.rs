@@ -23,7 +23,7 @@ const IDLE_FACTOR_WHEN_SHORT: u32 = 5;
 /// A measurement that takes longer goes into a later report.
 const WAIT_MAX: Duration = Duration::from_millis(50);
 
-/// It measures on a thread of its own, since a large store takes long.
+/// It measures on a thread of its own, since that may wait for the disk.
 pub(super) struct UsageMeter {
     space: Space,
     ask: SyncSender<bool>,
@@ -36,7 +36,7 @@ pub(super) struct UsageMeter {
 
 impl UsageMeter {
     pub(super) fn start(
-        read: impl Fn() -> Usage + Send + 'static,
+        read: impl Fn(bool) -> Usage + Send + 'static,
         space: Space,
         in_force: InForce,
     ) -> io::Result<UsageMeter> {
@@ -47,7 +47,8 @@ impl UsageMeter {
             let mut first = None;
             for is_short in asked {
                 let began = Instant::now();
-                let mut copies = measure(&read(), first);
+                let is_checked = is_short && in_force.get() >= Version::FACTS;
+                let mut copies = measure(&read(is_short), first, is_checked);
                 if in_force.get() < Version::TAGGED {
                     copies.iter_mut().for_each(CopyUsage::convert_to_19);
                 }
@@ -76,7 +77,7 @@ impl UsageMeter {
     }
 }
 
-fn measure(usage: &Usage, last_first: Option<GroupId>) -> Vec<CopyUsage> {
+fn measure(usage: &Usage, last_first: Option<GroupId>, is_checked: bool) -> Vec<CopyUsage> {
     let mut copies = Copies::default();
     for volume in usage.volumes() {
         copies.of(volume.group).volumes.insert(volume.volume, usage.bytes(volume));
@@ -85,6 +86,13 @@ fn measure(usage: &Usage, last_first: Option<GroupId>) -> Vec<CopyUsage> {
         let (copy, id) = (copies.of(volume.group), SnapshotId::of(snapshot.volume, volume.volume));
         copy.volumes.entry(volume.volume).and_modify(|it| *it = it.saturating_sub(bytes));
         *copy.snapshots.entry(id).or_default() += bytes;
+        if is_checked {
+            copies.add(volume.group, Figure::UpTo(id), usage.bytes(snapshot));
+            copies.add(volume.group, Figure::Replaced(id), usage.replaced_bytes(snapshot, volume));
+        }
+        if is_checked && bytes > 0 {
+            copies.add(volume.group, Figure::Doubtful(id), usage.doubtful_bytes(snapshot, volume));
+        }
     }
     for (volume, bytes) in usage.unshared() {
         if copies.of(volume.group).volumes.get(&volume.volume) != Some(&bytes) {

@@ -34,8 +34,11 @@ impl Usage {
         self.0.get(&(node, group)).and_then(|it| it.snapshots.get(&id)).copied().unwrap_or(0)
     }
 
-    pub(crate) fn has_snapshot(&self, node: NodeId, group: GroupId, id: SnapshotId) -> bool {
-        self.0.get(&(node, group)).is_some_and(|it| it.snapshots.contains_key(&id))
+    /// Whether the copy has no snapshots, or has checked their figures since its disk ran out of space.
+    pub(crate) fn is_checked(&self, node: NodeId, group: GroupId) -> bool {
+        self.0.get(&(node, group)).is_none_or(|it| {
+            it.snapshots.keys().all(|id| it.figures.contains_key(&Figure::UpTo(*id)))
+        })
     }
 
     pub(crate) fn of_all_snapshots(&self) -> u64 {
@@ -84,7 +87,10 @@ impl State {
             let Some(copy) = self.reports.copy_at(node, group) else { continue };
             let snapshots = BTreeMap::from_iter(snapshots.clone().into_iter().take(SNAPSHOTS_MAX));
             let unshared = copy.status.volumes.iter().map(|(id, _)| Figure::Unshared(*id));
-            let figures = unshared.chain([Figure::Staged, Figure::Returning]);
+            let of_snapshots = snapshots.keys().flat_map(|id| {
+                [Figure::UpTo, Figure::Replaced, Figure::Doubtful].map(|it| it(*id))
+            });
+            let figures = unshared.chain(of_snapshots).chain([Figure::Staged, Figure::Returning]);
             let figures = figures.filter_map(|it| Some((it, usage.figure(it)?))).collect();
             let capped = |(id, size): &(VolumeId, u64)| Some((*id, *reported.get(id)?.min(size)));
             let volumes = BTreeMap::from_iter(copy.status.volumes.iter().filter_map(capped));

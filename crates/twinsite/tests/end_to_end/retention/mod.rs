@@ -257,8 +257,8 @@ fn no_write_fails_while_snapshots_keep_giving_way() {
     let mut host = lab.connect("a", "v");
     lab.admin("snapshot schedule set often --group g --every 1s --keep 60 --gives-way").succeeds();
     let mut oldest = None;
-    for round in 0..15 {
-        for at in (0..8).map(|it| (8 * round + it) % 16 * MIB) {
+    for round in 0..30 {
+        for at in (0..4).map(|it| (4 * round + it) % 16 * MIB) {
             host.write(at, &noise(round, MIB)).unwrap();
         }
         let newest = ready_in(&lab, "g").pop();
@@ -266,7 +266,7 @@ fn no_write_fails_while_snapshots_keep_giving_way() {
         oldest = oldest.or(ready_in(&lab, "g").into_iter().next());
     }
     let kept = ready_in(&lab, "g");
-    assert!(kept.len() >= 3 && kept.first() != oldest.as_ref(), "{kept:?}");
+    assert!(kept.len() >= 6 && kept.first() != oldest.as_ref(), "{kept:?}");
 }
 
 #[test]

@@ -1,10 +1,10 @@
-//! Nothing gives way unless room is lacking, and no snapshot unless its schedule allows it.
+//! Nothing gives way unless that makes room which is lacking, and no snapshot unless its schedule allows it.
 //!
 //! b-node-0 has a disk of 256 MiB, of which about 90 are free for data.
 
-use super::{await_housekeeping, column, take_expendable};
+use super::{await_housekeeping, column, ready_in, take_expendable};
 use crate::harness::nbd::TRIM;
-use crate::harness::{Expect, Lab, MIB, eventually, noise};
+use crate::harness::{Expect, KIB, Lab, MIB, eventually, noise};
 
 fn small_lab() -> Lab {
     let lab = Lab::with_volume("1GiB");
@@ -79,10 +79,6 @@ fn planned_work_does_not_count_on_a_disk_that_another_program_has_filled() {
 fn the_oldest_snapshots_give_way_until_there_is_room() {
     let lab = small_lab();
     keep(&lab, "w", "h", 16 * MIB);
-    // If the schedule has had two turns, the first deletion frees nothing, and the next round takes two.
-    for twin in snapshots(&lab, "h").split_off(1) {
-        lab.admin(&format!("snapshot delete {twin} --group h")).succeeds();
-    }
     keep(&lab, "v", "g", 20 * MIB);
     let newer = snapshots(&lab, "g");
     use_up_space(&lab, 72 * MIB);
@@ -95,9 +91,44 @@ fn the_oldest_snapshots_give_way_until_there_is_room() {
 }
 
 #[test]
+fn snapshots_whose_blocks_a_locked_one_has_too_do_not_give_way() {
+    let lab = small_lab();
+    lab.fill("a", "v", 0, 16 * MIB);
+    take_expendable(&lab, "earlier", "g");
+    lab.admin("snapshot create locked --group g --lock-until 1d").succeeds();
+    take_expendable(&lab, "later", "g");
+    lab.fill("a", "v", 0, 16 * MIB);
+    let all = snapshots(&lab, "g");
+    keep(&lab, "w", "h", 8 * MIB);
+    use_up_space(&lab, 48 * MIB);
+    eventually("the other group's has given way", || snapshots(&lab, "h").is_empty());
+    await_housekeeping(&lab);
+    assert_eq!(snapshots(&lab, "g"), all);
+}
+
+#[test]
+fn snapshots_whose_holes_have_been_written_do_not_give_way() {
+    let lab = small_lab();
+    let mut host = lab.connect("a", "v");
+    // Each round writes between the blocks of the earlier ones. Only the index tells that from overwrites.
+    for round in 0..3 {
+        for at in (0..40).map(|it| (3 * it + round) * 256 * KIB) {
+            host.write(at, &noise(at, 256 * KIB)).unwrap();
+        }
+        take_expendable(&lab, &format!("s{round}"), "g");
+    }
+    let all = snapshots(&lab, "g");
+    keep(&lab, "w", "h", 4 * MIB);
+    use_up_space(&lab, 38 * MIB);
+    eventually("the other group's has given way", || snapshots(&lab, "h").is_empty());
+    await_housekeeping(&lab);
+    assert_eq!(snapshots(&lab, "g"), all);
+}
+
+#[test]
 fn the_snapshot_that_is_kept_for_an_absent_site_does_not_give_way() {
     let lab = small_lab();
-    keep(&lab, "v", "g", MIB);
+    keep(&lab, "v", "g", 2 * MIB);
     lab.control("kill a-node-0").succeeds();
     lab.wait_alone_at("g", "b");
     let mirrored = snapshots(&lab, "g").split_off(snapshots(&lab, "g").len() - 1);
@@ -105,10 +136,12 @@ fn the_snapshot_that_is_kept_for_an_absent_site_does_not_give_way() {
     lab.admin(&format!("{set} 1s")).succeeds();
     eventually("there is a later one", || snapshots(&lab, "g").last() != mirrored.last());
     lab.admin(&format!("{set} 365d")).succeeds();
-    use_up_space(&lab, 2 * MIB);
-    eventually("the others have given way", || snapshots(&lab, "g").len() <= 1);
+    eventually("none is under way", || ready_in(&lab, "g") == snapshots(&lab, "g"));
+    lab.fill("b", "v", 0, 2 * MIB);
+    use_up_space(&lab, 6 * MIB);
+    eventually("the later ones have given way", || snapshots(&lab, "g").last() <= mirrored.last());
     await_housekeeping(&lab);
-    assert_eq!(snapshots(&lab, "g"), mirrored);
+    assert_eq!(snapshots(&lab, "g").last(), mirrored.last());
 }
 
 #[test]

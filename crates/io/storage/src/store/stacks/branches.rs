@@ -92,6 +92,13 @@ impl Stacks {
         self.stack(snapshot).last().is_some_and(|layer| self.pins.branches.is_base(*layer))
     }
 
+    /// Whether a branch on the snapshot lies outside the stack of its `volume`.
+    pub(in crate::store) fn has_clone_on(&self, snapshot: ImageId, volume: ImageId) -> bool {
+        let base = self.stack(snapshot).last().into_iter();
+        base.flat_map(|it| self.pins.branches.lying_on(*it))
+            .any(|it| !self.stack(volume).contains(&it))
+    }
+
     pub(in crate::store) fn is_base(&self, layer: LayerId) -> bool {
         self.pins.branches.is_base(layer)
     }

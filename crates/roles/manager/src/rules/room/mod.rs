@@ -1,7 +1,8 @@
 //! Chooses what gives way when a node is short of space: first deleted volumes, and then the snapshots
 //! whose schedules allow it.
 //!
-//! It works in rounds, on each disk by itself. The next waits until the space of the last has been freed.
+//! It works in rounds, on each disk by itself. A round takes no more than the disk lacks, and only
+//! what the node's figures show to free space. The next waits until that has been freed.
 
 mod shortage;
 mod snapshots;
@@ -14,7 +15,7 @@ use twinsite_protocol::types::ids::{GroupId, NodeId, VolumeId};
 use twinsite_protocol::types::snapshot::SnapshotOrder;
 
 use self::shortage::Disk;
-use self::snapshots::Batch;
+use self::snapshots::Trial;
 pub(super) use self::snapshots::warnings;
 use crate::state::{Moment, State};
 
@@ -38,22 +39,21 @@ pub(crate) struct Needed {
 pub(crate) struct Rounds {
     freeing_at: HashMap<NodeId, Moment>,
     joiner_at: HashMap<NodeId, Moment>,
-    /// The last batch of each disk that has had nothing free since. `None` forgets one.
-    batches: HashMap<NodeId, Option<Batch>>,
+    trials: HashMap<(NodeId, GroupId), Trial>,
 }
 
 pub(crate) fn remember(state: &mut State, round: Rounds) {
-    let room = &mut state.room;
+    let State { room, wanted, .. } = state;
     room.freeing_at.extend(round.freeing_at);
     room.joiner_at.extend(round.joiner_at);
-    room.batches.extend(round.batches);
+    room.trials.extend(round.trials);
+    room.trials.retain(|(_, group), _| wanted.get(*group).is_some());
 }
 
 pub(crate) fn needed(state: &State) -> Needed {
     let (mut needed, mut settled) = (Needed::default(), Vec::new());
     for disk in Disk::all(state) {
         needed.round.joiner_at.extend(disk.has_joiner().then_some((disk.id, state.now)));
-        needed.round.batches.extend((!disk.has_run_out()).then_some((disk.id, None)));
         if !disk.is_short() {
             continue;
         } else if disk.is_freeing() {

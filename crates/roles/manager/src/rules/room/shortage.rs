@@ -6,6 +6,7 @@ use twinsite_api::sync::{DiskUse, Figure};
 use twinsite_protocol::types::ids::NodeId;
 use twinsite_protocol::types::layout::Placement;
 use twinsite_protocol::types::status::{ResyncState, ResyncStatus};
+use twinsite_protocol::types::version::Version;
 
 use super::AFTER_RESYNC;
 use crate::catalog::{Group, Volume};
@@ -13,8 +14,8 @@ use crate::rules::capacity::{self, sum};
 use crate::rules::health::GroupHealth;
 use crate::state::State;
 
-/// Less than this is not worth a deleted volume, or waiting for.
-const WORTHWHILE_BYTES: u64 = 1 << 20;
+/// Less than this is not worth a deleted volume or a snapshot, or waiting for.
+pub(super) const WORTHWHILE_BYTES: u64 = 1 << 20;
 
 /// The disk of a node that is heard.
 pub(super) struct Disk<'a> {
@@ -59,7 +60,7 @@ impl<'a> Disk<'a> {
     }
 
     /// How much a full disk is to get back at once: the 2% that hosts could still write, and some more.
-    fn margin(&self) -> u64 {
+    pub(super) fn margin(&self) -> u64 {
         self.space.capacity_bytes / 50 + (self.space.capacity_bytes / 25).min(16 << 30)
     }
 
@@ -98,9 +99,15 @@ impl<'a> Disk<'a> {
             .max(if_offered(for_resync, for_resync))
     }
 
-    /// Whether nothing is free for hosts, and too little is on its way back.
-    pub(super) fn wants_snapshots(&self) -> bool {
-        self.space.free_bytes == 0 && self.lacking_for_hosts() > self.on_its_way()
+    /// Snapshots go only once nothing is free for hosts, and the node has checked what they hold.
+    pub(super) fn wanted_of_snapshots(&self) -> u64 {
+        let is_checked = |it: &Copy| self.state.usage.is_checked(it.placement.node, it.group.id);
+        let are_checked = self.state.versions.in_force.get() < Version::FACTS
+            || self.copies.iter().filter(|it| it.is_member).all(is_checked);
+        match self.space.free_bytes == 0 && are_checked {
+            true => self.lacking_for_hosts().saturating_sub(self.on_its_way()),
+            false => 0,
+        }
     }
 
     /// Staging takes all the free space if it must, and gives it back, but leaves hosts their 2%. So beside
@@ -172,7 +179,7 @@ impl<'a> Disk<'a> {
 
     /// The bytes that the copy has of what is being deleted, if it has any such thing. One that is out
     /// may keep its snapshots for long.
-    fn ordered(&self, copy: &Copy) -> Option<u64> {
+    pub(super) fn ordered(&self, copy: &Copy) -> Option<u64> {
         let volumes = self.state.leaving_volumes(copy.placement.node, copy.group);
         let snapshots =
             copy.is_member.then(|| self.state.leaving_snapshots(copy.placement.node, copy.group));
