@@ -37,6 +37,9 @@ pub(crate) struct Schedule {
     /// The group's revision in which it was last set, or zero.
     #[serde(default)]
     pub set_in: u64,
+    /// Whether an old record let its snapshots give way, which they now do only once it has been set again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub gave_way: bool,
 }
 
 /// The turn of a schedule in which a snapshot was taken.
@@ -97,7 +100,7 @@ mod tests {
             lock_seconds: 0,
             gives_way: false,
         };
-        Schedule { rule, served_at: WallTime(served_at), set_in: 0 }
+        Schedule { rule, served_at: WallTime(served_at), set_in: 0, gave_way: false }
     }
 
     #[test]

@@ -169,6 +169,9 @@ impl Group {
             snapshot.unconfirmed = snapshot.mark().is_some() && !snapshot.is_given_up;
             snapshot.is_spared = snapshot.schedule.is_some();
         }
+        for schedule in self.schedules.values_mut() {
+            schedule.gave_way |= std::mem::take(&mut schedule.rule.gives_way);
+        }
     }
 
     pub(crate) fn snapshot_orders(&self) -> SnapshotOrders {

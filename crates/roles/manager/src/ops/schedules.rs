@@ -51,8 +51,13 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
         }
         let mut group = revisions::next(state, known)?;
         let (raised, before) = ((known.name.clone(), group.revision), Places::of(state, &group));
-        let own = group.snapshots.iter_mut().filter(|it| it.schedule.as_ref() == Some(&name));
-        own.for_each(|it| it.is_spared = false);
+        let is_new = !group.schedules.contains_key(&name);
+        for snapshot in group.snapshots.iter_mut().filter(|it| it.schedule.as_ref() == Some(&name))
+        {
+            snapshot.is_spared = false;
+            // A schedule owns only what it has taken itself, and not what a removed namesake has left.
+            snapshot.schedule.take_if(|_| is_new);
+        }
         match (rule, group.schedules.remove(&name)) {
             (None, None) => {
                 return Err(Error::NoSuchSchedule { group: group.name, schedule: name.clone() });
@@ -60,9 +65,9 @@ pub(crate) async fn set(manager: Manager, bulk: Bulk<SetSchedule>) -> Result<Out
             (None, Some(_)) => {}
             (Some(rule), old) => {
                 let served_at = old.map_or_else(clock::wall_time, |it| it.served_at);
-                group
-                    .schedules
-                    .insert(name.clone(), Schedule { rule, served_at, set_in: group.revision });
+                let schedule =
+                    Schedule { rule, served_at, set_in: group.revision, gave_way: false };
+                group.schedules.insert(name.clone(), schedule);
             }
         }
         Places::of(state, &group).require_for_schedules(&before, &group.name)?;

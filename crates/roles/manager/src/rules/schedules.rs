@@ -168,7 +168,8 @@ pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = Str
              create NAME --group {group}` says what stands in the way"
         )
     });
-    let sparing = group.schedules.iter().filter(|it| taken_by(group, it.0).any(|it| it.is_spared));
+    let sparing = (group.schedules.iter())
+        .filter(|(name, it)| it.gave_way || taken_by(group, name).any(|it| it.is_spared));
     let free = if group.schedules.is_empty() { 0 } else { Places::of(state, group).free() };
     let stopped = group.schedules.keys().filter(move |name| leaves_last_places(group, name, free));
     let stopped = stopped.map(|name| {
@@ -183,7 +184,7 @@ pub(super) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = Str
 pub(crate) fn describe_restored(name: &Name, Schedule { rule, .. }: &Schedule) -> String {
     format!(
         "schedule {name} ({rule}) comes from an old catalog, so it deletes none of its earlier \
-         snapshots; confirm it with `twinsite snapshot schedule set`, or remove it"
+         snapshots, and lets none give way; confirm it with `twinsite snapshot schedule set`, or remove it"
     )
 }
 
@@ -204,7 +205,7 @@ fn what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot() {
             lock_seconds: 0,
             gives_way: false,
         };
-        let schedule = Schedule { rule, served_at: WallTime(0), set_in: 0 };
+        let schedule = Schedule { rule, served_at: WallTime(0), set_in: 0, gave_way: false };
         group.schedules.extend(["x", "y"].map(|it| (name(it), schedule)));
         let takers = ["x", "y"].repeat(3).into_iter().map(Some).chain(vec![None; by_hand]);
         group.snapshots.extend(takers.zip(0..).map(|(schedule, number)| Snapshot {
@@ -247,7 +248,9 @@ fn after_100_uncounted_hours() -> (State, Group) {
         lock_seconds,
         gives_way: false,
     };
-    group.schedules.insert(name("x"), Schedule { rule, served_at: WallTime(0), set_in: 0 });
+    group
+        .schedules
+        .insert(name("x"), Schedule { rule, served_at: WallTime(0), set_in: 0, gave_way: false });
     group.snapshots.extend((0..42).zip(59..).map(|(number, at)| Snapshot {
         schedule: Some(name("x")),
         is_mirrored: true,

@@ -77,6 +77,34 @@ fn a_schedule_is_not_removed_while_no_node_can_hear_of_that() {
 }
 
 #[test]
+fn a_new_schedule_deletes_none_of_the_snapshots_that_a_removed_namesake_has_left() {
+    let lab = lab_with_own_catalog();
+    lab.admin("snapshot schedule set often --group g --every 1s --keep 50").succeeds();
+    await_turns(&lab, 2);
+    lab.admin("snapshot schedule remove often --group g").succeeds();
+    let left = ready(&lab);
+    lab.admin("snapshot schedule set often --group g --every 1s --keep 1").succeeds();
+    await_turns(&lab, 4);
+    assert_eq!(ready(&lab)[..left.len()], left);
+}
+
+#[test]
+fn a_restored_schedule_lets_nothing_give_way_until_it_is_set_again() {
+    let lab = lab_with_own_catalog();
+    let set = "snapshot schedule set yearly --group g --every 365d --keep 9";
+    let gives_way =
+        || lab.report("snapshot schedule list").to_string().contains(r#""gives_way":true"#);
+    lab.admin(&format!("{set} --gives-way")).succeeds();
+    lab.admin("catalog backup saved").succeeds();
+    lab.admin(set).succeeds();
+    restore_catalog(&lab, "saved");
+    lab.expect_status_says(&["lets none give way"]);
+    assert!(!gives_way());
+    lab.admin(&format!("{set} --gives-way")).succeeds();
+    assert!(gives_way());
+}
+
+#[test]
 fn a_restored_schedule_deletes_no_earlier_snapshot_until_it_is_set_again() {
     check_revived_schedule(
         |lab| drop(lab.admin("catalog backup saved").succeeds()),
