@@ -25,6 +25,12 @@ impl Name {
         &self.0
     }
 
+    /// Whether it is the prefix, a hyphen and so many hexadecimal digits.
+    pub fn is_made_from_id(&self, prefix: &str, digits: usize) -> bool {
+        let id = self.0.strip_prefix(prefix).and_then(|it| it.strip_prefix('-'));
+        id.is_some_and(|id| id.len() == digits && id.bytes().all(|it| it.is_ascii_hexdigit()))
+    }
+
     /// Whether it is what `volume copy` or `backup restore` calls a volume until that is whole.
     pub fn is_draft(&self) -> bool {
         let rest = self.0.strip_prefix("copying-").or_else(|| self.0.strip_prefix("restoring-"));

@@ -56,7 +56,7 @@ impl Group {
         }
         let mut names = HashSet::new();
         for volume in &self.volumes {
-            if !names.insert(&volume.name) {
+            if volume.deleted.is_none() && !names.insert(&volume.name) {
                 return Err(InvalidGroup::RepeatedName(volume.name.clone()));
             } else if volume.committed > Some(volume.spec.size) {
                 return Err(InvalidGroup::CommittedSize(volume.name.clone()));

@@ -289,7 +289,8 @@ fn check(records: &[Record]) -> Result<(), String> {
                     if !fence_counters(volume).all(can_rise) {
                         return Err(format!("the fences of volume {name} are out of range"));
                     }
-                    if !volume_names.insert(name) || !volume_ids.insert(spec.id) {
+                    let is_repeated = volume.deleted.is_none() && !volume_names.insert(name);
+                    if is_repeated || !volume_ids.insert(spec.id) {
                         return Err(format!("it has volume {name} in two groups"));
                     }
                 }
@@ -611,7 +612,7 @@ fn lost_volumes(
     let last_shard = ShardIndex(current.unwrap_or(saved).options.shards - 1);
     let lost = saved.volumes.iter().filter(|volume| !known.contains(&volume.spec.id));
     lost.map(|volume| {
-        if state.wanted.volume(&volume.name).is_ok() {
+        if volume.deleted.is_none() && state.wanted.volume(&volume.name).is_ok() {
             return Err(Error::NameTaken { kind: "volume", name: volume.name.clone() });
         }
         // The catalog may not know of the volume's shard yet. The copy that confirms the volume

@@ -4,13 +4,13 @@ use twinsite_api::Name;
 use twinsite_api::admin::{DeleteVolume, DeletedVolume, Erase, UndeleteVolume, VolumeView};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 
-use super::volumes::{await_commit, await_unused, change, check_new};
+use super::volumes::{await_commit, await_unused, change, check_new, require_free};
 use super::{housekeeping, inspect, record};
 use crate::catalog::{Group, Origin, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
-use crate::rules::{deleted, erasure, guests, names, restores, revisions, snapshots};
+use crate::rules::{deleted, erasure, guests, names, restores, revisions, snapshots, unlisted};
 use crate::state::{REPORT_TTL, State};
 
 /// The latest deletion comes first.
@@ -90,7 +90,11 @@ pub(crate) async fn undelete(
     let plan = move |state: &State| {
         revise(state, deleted::find(state, &handle)?, |group, volume| {
             restores::require_not_given_up(state, group, volume)?;
-            check_new(state, &planned, volume.spec.size).map_err(|error| match error {
+            let is_free = match planned == unlisted::volume_name(volume.spec.id) {
+                true => require_free(state, &planned),
+                false => check_new(state, &planned, volume.spec.size),
+            };
+            is_free.map_err(|error| match error {
                 Error::VolumeExists { volume, .. } => Error::NameReused(volume),
                 other => other,
             })?;
@@ -230,7 +234,8 @@ fn revise(
     change: impl FnOnce(&mut Group, &mut Volume) -> Result<(), Error>,
 ) -> Result<Group, Error> {
     let mut group = revisions::next_for_erasing(state, group)?;
-    let at = group.volumes.iter().position(|volume| volume.name == known.name);
+    let is_meant = |it: &Volume| it.spec.id == known.spec.id && it.name == known.name;
+    let at = group.volumes.iter().position(is_meant);
     edit_volume(&mut group, at.ok_or_else(|| Error::NoSuchVolume(known.name.clone()))?, change)?;
     Ok(group)
 }

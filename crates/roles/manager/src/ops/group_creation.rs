@@ -115,6 +115,9 @@ pub(crate) async fn undo(manager: &Manager, ids: Vec<GroupId>) -> Result<(), Err
 }
 
 fn check(state: &State, groups: &[NewGroup], options: GroupOptions) -> Result<(), Error> {
+    groups
+        .iter()
+        .try_for_each(|it| crate::rules::names::require_not_reserved(&it.name, "group", 32))?;
     if let Some(group) = groups.iter().find(|group| state.wanted.find(&group.name).is_some()) {
         return Err(Error::GroupExists(group.name.clone()));
     }

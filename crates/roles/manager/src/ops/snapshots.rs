@@ -67,6 +67,7 @@ pub(crate) async fn create(
 }
 
 pub(super) fn check_new(group: &Group, name: &Name) -> Result<(), Error> {
+    crate::rules::names::require_not_reserved(name, "found", 16)?;
     if group.kept_snapshots().any(|snapshot| snapshot.name == *name) {
         Err(Error::SnapshotExists { group: group.name.clone(), snapshot: name.clone() })
     } else if group.live_volumes().all(|volume| volume.is_being_deleted()) {

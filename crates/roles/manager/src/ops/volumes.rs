@@ -95,6 +95,12 @@ pub(super) async fn await_directories(manager: &Manager) {
 
 pub(super) fn check_new(state: &State, name: &Name, size: u64) -> Result<(), Error> {
     check_size(name, size)?;
+    names::require_not_reserved(name, "deleted", 16)?;
+    names::require_not_reserved(name, "volume", 16)?;
+    require_free(state, name)
+}
+
+pub(super) fn require_free(state: &State, name: &Name) -> Result<(), Error> {
     match state.wanted.volume(name) {
         Ok((_, volume)) if volume.is_being_deleted() || volume.ordered_deletion.is_some() => {
             Err(Error::BeingDeleted(name.clone()))
@@ -158,8 +164,9 @@ fn revise(
     name: &Name,
     change: impl FnOnce(&mut Volume, u64) -> Result<(), Error>,
 ) -> Result<Group, Error> {
-    let mut group = revisions::next(state, state.wanted.volume(name)?.0)?;
-    let volume = group.volumes.iter_mut().find(|volume| volume.name == *name);
+    let (group, known) = state.wanted.volume(name)?;
+    let mut group = revisions::next(state, group)?;
+    let volume = group.volumes.iter_mut().find(|volume| volume.spec.id == known.spec.id);
     let volume = volume.ok_or_else(|| Error::NoSuchVolume(name.clone()))?;
     if volume.unconfirmed {
         return Err(Error::MembersUnheard(group.name));

@@ -18,6 +18,16 @@ use crate::catalog::{Group, Volume};
 use crate::error::Error;
 use crate::state::State;
 
+/// Fails if the name has the form `PREFIX-ID`, which the manager gives to what it knows only by its id.
+pub(crate) fn require_not_reserved(name: &Name, prefix: &str, digits: usize) -> Result<(), Error> {
+    match name.is_made_from_id(prefix, digits) {
+        true => Err(Error::Malformed(format!(
+            "nothing was changed: only the manager gives names such as {name}, so choose another"
+        ))),
+        false => Ok(()),
+    }
+}
+
 /// Fails if one of the names may belong to a volume that the catalog lacks, or has under another.
 pub(crate) fn require_unused<'a>(
     state: &State,
@@ -143,8 +153,12 @@ fn is_accounted_for(state: &State, node: NodeId) -> bool {
 pub(crate) fn needs_a_gateway(state: &State) -> bool {
     let mut volumes = state.wanted.groups().flat_map(|group| &group.volumes);
     state.directories.are_unknown()
-        && (!state.has_heard_all_nodes()
-            || volumes.any(|volume| volume.name == unlisted::volume_name(volume.spec.id)))
+        && (!state.has_heard_all_nodes() || volumes.any(has_lost_its_name))
+}
+
+/// A name that its log has is one that the operator has chosen, whatever its form.
+fn has_lost_its_name(volume: &Volume) -> bool {
+    volume.name == unlisted::volume_name(volume.spec.id) && !volume.has_logged_name()
 }
 
 /// The volumes that were adopted under their ids, and whose own names no gateway has told this
@@ -153,7 +167,7 @@ pub(crate) fn nameless(state: &State) -> Vec<&Volume> {
     let directories = LazyCell::new(|| state.directories.by_volume());
     let is_nameless = |volume: &&Volume| {
         !volume.name_is_given_up
-            && volume.name == unlisted::volume_name(volume.spec.id)
+            && has_lost_its_name(volume)
             && !directories.has_name(volume.spec.id, &volume.name)
     };
     state.wanted.groups().flat_map(|group| &group.volumes).filter(is_nameless).collect()

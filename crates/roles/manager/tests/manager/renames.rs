@@ -81,3 +81,20 @@ fn an_old_catalog_withdraws_no_volume_that_has_been_undeleted() {
     restore(&mut lab, &backup);
     assert_eq!(hosts_at_the_gateway(&lab), ["last"]);
 }
+
+#[test]
+fn nobody_takes_a_name_that_the_manager_makes_from_an_id() {
+    let lab = Deployment::with_volume(GroupOptions::default());
+    lab.create_volume("old", MIB).unwrap();
+    let id = lab.client.volume(&name("old")).unwrap().id;
+    lab.client.delete_volume(&name("old")).unwrap();
+    let words = "only the manager gives";
+    for taken in [format!("deleted-{id}"), format!("volume-{id}"), format!("deleted-{:016}", 1)] {
+        assert_refused(lab.create_volume(&taken, MIB), words);
+        assert_refused(lab.client.rename_volume(&name("v"), name(&taken)), words);
+    }
+    let another = name(&format!("volume-{:016}", 1));
+    assert_refused(lab.client.undelete_volume(&name("old"), Some(another)), words);
+    assert_refused(lab.create_group(&format!("group-{id}{id}"), GroupOptions::default()), words);
+    lab.create_volume("volume-1", MIB).unwrap();
+}
