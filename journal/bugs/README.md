@@ -340,6 +340,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [L104](L104-snapshots-give-way-for-nothing.md): Ten snapshots gave way, although a locked one had all their blocks.
 - [L103](L103-schedules-delete-what-is-not-theirs.md): A new schedule pruned a removed namesake's snapshots, and a restored one let snapshots give way.
 - [L105](L105-names-that-pass-for-handles.md): A live volume could take the name `deleted-ID`, and a purge then erased it.
+- [L108](L108-failed-deletion-erases-later-writes.md): A deletion whose command had failed was committed later, and purged for its space.
 
 ## Backups
 - [E6](E6-point-on-a-damaged-file.md): `backup update` confirmed a point that could not be restored.

@@ -28,6 +28,10 @@ pub(crate) struct Deleted {
     /// The count at which its day ends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ends: Option<Counted>,
+    /// Whether no caller is known to have heard of it. Its command may have failed, and hosts may have
+    /// gone on writing the volume, so nothing purges it before its day has passed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unconfirmed: bool,
 }
 
 impl Deleted {
@@ -105,7 +109,9 @@ impl Volume {
         let hosts = std::mem::take(&mut self.hosts).into_keys();
         let reattached = hosts.filter(|host| self.was_ever_detached_from(host)).collect();
         let ends = Some(now.counted.after(KEPT_FOR));
-        self.deleted = Some(Deleted { former_name, at: now.wall, revision, reattached, ends });
+        let (at, is_unconfirmed) = (now.wall, true);
+        self.deleted =
+            Some(Deleted { former_name, at, revision, reattached, ends, is_unconfirmed });
     }
 
     /// Whether it got this name when it was last undeleted or renamed, so that any other is out of date.

@@ -55,12 +55,29 @@ pub(crate) async fn delete(
     };
     let _fast_reports = manager.request_fast_reports();
     change(&manager, &name, plan, format!("volume {name} deleted")).await?;
+    confirm_if_awaited(&manager, group, id).await?;
     if purge {
         purge_if_awaited(&manager, group, id).await?;
     }
     // Whoever deletes a volume to make room has that room when the command returns.
     let purged = housekeeping::purge_now(&manager.acting_for(None), group, id).await?;
     await_commit(&manager, &[group], |volume| purged.contains(volume)).await
+}
+
+/// Records that the deletion has been committed while its caller was still waiting. Nodes need not know.
+async fn confirm_if_awaited(manager: &Manager, group: GroupId, id: VolumeId) -> Result<(), Error> {
+    if manager.command().is_some_and(|it| !it.is_awaited(manager.now())) {
+        return Ok(());
+    }
+    let plan = move |state: &State| {
+        let confirmed = state.wanted.get(group).cloned().and_then(|mut group| {
+            let volume = group.volumes.iter_mut().find(|it| it.spec.id == id)?;
+            volume.deleted.as_mut()?.is_unconfirmed = false;
+            Some(group.into())
+        });
+        Ok((Vec::from_iter(confirmed), ()))
+    };
+    manager.acting_for(None).edit(plan).await
 }
 
 /// Purges a volume that this command has just deleted, unless the space that it took was needed first.

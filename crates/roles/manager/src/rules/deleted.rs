@@ -126,6 +126,7 @@ pub(crate) fn due(state: &State, group: &Group, needed: &room::Needed) -> Vec<(V
         let why = match needed.volumes.get(&volume.spec.id) {
             _ if volume.is_purge_deferred => "both sites now have its clones".to_owned(),
             _ if now.has_reached(deleted.kept_until(group)) => "its day had passed".to_owned(),
+            _ if deleted.is_unconfirmed => return None,
             Some(node) => format!("{node} needed its space"),
             None if age < surplus => format!("a group keeps {KEPT_MAX} at most"),
             None => return None,
@@ -145,6 +146,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_deletion_that_only_the_log_has_told_of_is_not_purged_for_its_space() {
+        let name: Name = "v".parse().unwrap();
+        let mut group = Group::new(name.clone(), Site::A, Default::default(), Vec::new());
+        let state = State::new(Vec::new(), Vec::new());
+        let mut volume = group.add_volume(name, ShardIndex(0), 512).clone();
+        let logged = Presence { serial: 1, named: None };
+        follow(&state, &group, &mut volume, logged);
+        volume.fence.presence = logged;
+        let volumes = [(volume.spec.id, "a-node-0".to_owned())].into();
+        let needed = room::Needed { volumes, ..Default::default() };
+        group.volumes = vec![volume];
+        assert_eq!(due(&state, &group, &needed), []);
+        group.volumes[0].deleted.as_mut().unwrap().is_unconfirmed = false;
+        assert_eq!(due(&state, &group, &needed).len(), 1);
+    }
+
+    #[test]
     fn a_volume_is_purged_after_a_day_or_when_a_thousand_have_followed() {
         let name: Name = "v".parse().unwrap();
         let mut group = Group::new(name.clone(), Site::A, Default::default(), Vec::new());
@@ -156,6 +174,7 @@ mod tests {
             then.wall.0 -= hours_ago * 3_600_000;
             then.counted.0 -= hours_ago * 3_600_000;
             volume.note_deletion(1, then);
+            volume.deleted.as_mut().unwrap().is_unconfirmed = false;
             let id = volume.spec.id;
             (
                 id,

@@ -30,6 +30,7 @@ pub(super) fn candidates(disk: &Disk) -> Vec<(VolumeId, u64)> {
             let stored = state.usage.freed_by_purge(placement.node, group.id, volume.spec.id);
             let bytes = stored.saturating_add(disk.least_to_stage(copy, volume));
             if bytes > 0
+                && !deleted.is_unconfirmed
                 && erasure::may_purge_unasked(state, group, volume)
                 && takes_orders(state, group)
             {
