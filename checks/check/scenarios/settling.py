@@ -40,7 +40,7 @@ async def commands_are_settled(s: Stage) -> None:
         await gather(crash(), *(create_while_manager_runs() for _ in range(3)))
         await s.recover()
         for name, id in ids.items():
-            outcomes[name] = (await s.command("command", "settle", id, "--json")).json()["outcome"]
+            outcomes[name] = (await s.command("command", "settle", id, "--json", expect=None)).json()["outcome"]
         settled += len(ids)
         ids.clear()
     listed = {volume["name"] for volume in (await s.command("volume", "list", "--json")).json()["volumes"]}

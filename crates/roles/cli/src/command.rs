@@ -42,8 +42,8 @@ fn describe(Settlement { id, outcome, request, error }: &Settlement) -> String {
             "has begun, and is not finished. Ask again once `twinsite status` shows that its group serves."
         }
         Outcome::Unknown => {
-            "has no record, but the audit trail does not cover its time. It can no longer begin, so \
-             look at what it named."
+            "has no record, but a catalog can lose one, so it may have been carried out. It can no \
+             longer begin, so look at what it named."
         }
     };
     let request = request.iter().map(|it| format!("\nIt asked for: {it}"));

@@ -18,10 +18,14 @@ fn dial(lab: &Lab) -> TcpStream {
 }
 
 fn request(lab: &Lab, route: &str, body: &str) -> TcpStream {
+    request_with(lab, route, "", body)
+}
+
+fn request_with(lab: &Lab, route: &str, headers: &str, body: &str) -> TcpStream {
     let token = fs::read_to_string(lab.path("lab/credentials/token")).unwrap();
     let mut stream = dial(lab);
     let request = format!(
-        "{route} HTTP/1.1\r\nauthorization: Bearer {}\r\nconnection: close\r\n\
+        "{route} HTTP/1.1\r\n{headers}authorization: Bearer {}\r\nconnection: close\r\n\
          content-type: application/json\r\ncontent-length: {}\r\n\r\n{body}",
         token.trim(),
         body.len()
@@ -72,7 +76,7 @@ fn hold_up_a_purge(lab: &Lab, listener: &TcpListener) -> TcpStream {
 }
 
 #[test]
-fn a_purge_whose_outcome_was_unknown_is_void_at_a_paused_manager_and_at_its_successor() {
+fn a_purge_whose_outcome_was_unknown_is_never_begun_by_a_paused_manager_or_by_its_successor() {
     let lab = with_snapshot("");
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let api = format!("--api http://{}", listener.local_addr().unwrap());
@@ -83,8 +87,18 @@ fn a_purge_whose_outcome_was_unknown_is_void_at_a_paused_manager_and_at_its_succ
     let error = String::from_utf8(purge.join().unwrap()).unwrap();
     let settle = error.split('`').find_map(|it| it.strip_prefix("twinsite ")).expect(&error);
     let data = lab.fill("a", "v", 0, 4 * KIB);
-    if lab.manifest()["apis"].as_array().unwrap().len() > 1 {
-        assert_eq!(lab.report(settle)["outcome"], "void");
+    let has_successor = lab.manifest()["apis"].as_array().unwrap().len() > 1;
+    // Only the manager that issued the ticket knows that a missing record has not been lost.
+    let expect_no_beginning = || {
+        let said = lab.admin(settle).output().unwrap().stdout;
+        let said = String::from_utf8(said).unwrap();
+        assert!(
+            said.contains("is void") || has_successor && said.contains("no longer begin"),
+            "{said}"
+        );
+    };
+    if has_successor {
+        expect_no_beginning();
     }
     lab.control("resume manager-0").succeeds();
     // It waits for all that the purge would.
@@ -92,7 +106,7 @@ fn a_purge_whose_outcome_was_unknown_is_void_at_a_paused_manager_and_at_its_succ
         lab.admin("volume grow v --size 2MiB").output().unwrap().status.success()
     });
     lab.expect_contents("b", "v", &data);
-    assert_eq!(lab.report(settle)["outcome"], "void");
+    expect_no_beginning();
 }
 
 #[test]
@@ -116,4 +130,29 @@ fn a_manager_that_was_paused_carries_out_no_command_that_has_been_given_up() {
     lab.expect_contents("b", "v", &data);
 
     assert!(answer(send(rollback.0, rollback.1)).starts_with("HTTP/1.1 200"));
+}
+
+#[test]
+fn a_rollback_that_was_cut_off_is_settled_even_after_another() {
+    let lab = with_snapshot("--catalog embedded");
+    let ticket = answer(request(&lab, "POST /v1/commands", r#"{"valid_for_seconds":300}"#));
+    let id = ticket.rsplit('"').nth(1).unwrap();
+    // The command then waits for the gateways after the shards have carried it out.
+    let gateways = |verb| {
+        for site in ["a", "b"] {
+            lab.control(&format!("{verb} {site}-gateway-0")).succeeds();
+        }
+    };
+    gateways("pause");
+    let route = "POST /v1/groups/g/rollback";
+    let header = format!("twinsite-command: {id}\r\n");
+    let _open = request_with(&lab, route, &header, r#"{"snapshot":"s"}"#);
+    let events = || lab.admin("events").succeeds();
+    crate::harness::eventually("it has been carried out", || events().contains("rolled back"));
+    lab.control("kill manager-0").succeeds();
+    gateways("resume");
+    lab.control("start manager-0").succeeds();
+    lab.wait_in_sync();
+    lab.admin("group rollback g --to s").succeeds();
+    assert_eq!(lab.report(&format!("command settle {id}"))["outcome"], "done");
 }

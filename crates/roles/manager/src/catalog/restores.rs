@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use twinsite_api::Name;
+use twinsite_api::admin::Outcome;
 use twinsite_protocol::types::config::Config;
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::position::Era;
@@ -27,6 +28,20 @@ pub(crate) struct Rollback {
     /// Whether every shard has been heard to have done without it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_given_up: bool,
+    /// Whether it was under way in a record that has turned out to be old. The shards may then have
+    /// carried it out, and deleted its snapshot since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_doubt: bool,
+    /// The commands that ordered earlier ones and did not see them end, with their outcomes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<(Name, Outcome)>,
+}
+
+impl Rollback {
+    /// What has become of one that has ended, and whose snapshot is not listed, if that is known.
+    pub(crate) fn verdict(&self) -> Option<Outcome> {
+        (!self.is_in_doubt).then_some(if self.is_given_up { Outcome::Void } else { Outcome::Done })
+    }
 }
 
 /// What a clone was made from.
@@ -179,6 +194,8 @@ mod tests {
             is_awaited: true,
             command: None,
             is_given_up: false,
+            is_in_doubt: false,
+            earlier: Vec::new(),
         }));
         assert_eq!(group.layout().snapshots.take, Some(SnapshotOrder(2)));
         let loaded: Group = serde_json::from_slice(&serde_json::to_vec(&group).unwrap()).unwrap();

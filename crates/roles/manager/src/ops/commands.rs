@@ -9,6 +9,7 @@ use twinsite_api::admin::{
 
 use super::restores;
 use crate::caller::Operator;
+use crate::catalog::Group;
 use crate::command::CommandId;
 use crate::error::Error;
 use crate::manager::Manager;
@@ -18,6 +19,9 @@ const VALID_FOR_SECONDS_MAX: u32 = 300;
 
 /// For how long tickets promise no record, after the catalog has been too slow to take one.
 const UNRECORDED_TIME: Duration = Duration::from_secs(60);
+
+/// How many verdicts on rollbacks that were cut off a group keeps.
+const VERDICTS_MAX: usize = 64;
 
 pub(crate) fn ticket(manager: &Manager, by: &Operator, terms: NewTicket) -> Result<Ticket, Error> {
     if !(1..=VALID_FOR_SECONDS_MAX).contains(&terms.valid_for_seconds) {
@@ -68,7 +72,9 @@ pub(crate) async fn settle(
             continue;
         }
         // A commit that has failed, or one of a manager that is paused, must be unable to count later.
-        if settlement.outcome == Outcome::Void && (!is_ours || settlement.request.is_some()) {
+        if !is_ours && settlement.outcome == Outcome::Unknown
+            || settlement.outcome == Outcome::Void && settlement.request.is_some()
+        {
             manager.probe().await?;
         }
         return Ok(settlement);
@@ -82,7 +88,8 @@ fn settlement(
     is_running: bool,
 ) -> Result<Settlement, Error> {
     let Some((event, call)) = record_of(state, id) else {
-        let from = id.after.or((id.run == state.run.0).then_some(0));
+        // Any catalog may have gone back, so only the run that issued the ticket knows that it has no record.
+        let from = (id.run == state.run.0).then(|| id.after.unwrap_or(0));
         let outcome = match from.is_some_and(|it| state.history.has_changes_from(it)) {
             _ if is_running => Outcome::Pending,
             true => Outcome::Void,
@@ -102,18 +109,32 @@ fn settlement(
     Ok(Settlement { id: id.name(), outcome, request: Some(call.request.clone()), error })
 }
 
+/// The outcomes of the group's rollbacks that the audit trail lacks. The last of those must have ended.
+pub(super) fn verdicts_on_rollbacks(state: &State, group: &Group) -> Vec<(Name, Outcome)> {
+    let Some(last) = &group.last_rollback else { return Vec::new() };
+    let id = last.command.as_ref().and_then(|it| it.as_str().parse().ok());
+    let unrecorded =
+        id.filter(|id| record_of(state, *id).is_none_or(|it| it.1.outcome != Outcome::Done));
+    let has_kept = group.snapshots.iter().any(|it| it.order == last.order.keeps);
+    let verdict = if has_kept { Some(Outcome::Done) } else { last.verdict() };
+    let mut verdicts = last.earlier.clone();
+    verdicts.extend(unrecorded.map(CommandId::name).zip(verdict));
+    verdicts.split_off(verdicts.len().saturating_sub(VERDICTS_MAX))
+}
+
 /// What has become of the orders of a command that did not see them through, if that says more.
 fn verdict_of_nodes(state: &State, group: Option<&Name>, id: CommandId) -> Option<Outcome> {
     let group = state.wanted.find(group?)?;
+    let mut earlier = group.last_rollback.iter().flat_map(|it| &it.earlier);
     if let Some(rollback) = group.last_rollback.as_ref().filter(|it| it.command == Some(id.name()))
     {
         return Some(match restores::is_done(state, group.id, rollback.order.keeps) {
             None => Outcome::Pending,
             Some(true) => Outcome::Done,
-            // Its snapshot may have been deleted since.
-            Some(false) if !rollback.is_given_up => Outcome::Done,
-            Some(false) => Outcome::Void,
+            Some(false) => rollback.verdict()?,
         });
+    } else if let Some(it) = earlier.find(|it| it.0 == id.name()) {
+        return Some(it.1);
     }
     let is_busy =
         group.ordered_snapshot().is_some() || group.volumes.iter().any(|it| it.is_pending());

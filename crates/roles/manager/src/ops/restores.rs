@@ -173,12 +173,15 @@ fn order(
         return Err(Error::WrittenSince(name.clone()));
     }
     group.restores.add(to, Made::Rollback { keeps }, order.shards.clone(), config.era);
+    let earlier = super::commands::verdicts_on_rollbacks(state, &group);
     group.last_rollback = Some(Box::new(Rollback {
         order,
         withdrawn_in: None,
         is_awaited: true,
         command,
         is_given_up: false,
+        is_in_doubt: false,
+        earlier,
     }));
     Ok((group, RolledBack { group: name.clone(), snapshot, kept_as, volumes, unchanged }))
 }

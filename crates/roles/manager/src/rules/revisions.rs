@@ -143,6 +143,8 @@ pub(super) fn with_layout_of(
         volume.spec.shard = volume.spec.shard.min(last_shard);
     }
     group.mark_snapshots_unconfirmed();
+    let is_under_way = group.rollback_under_way().is_some();
+    group.last_rollback.iter_mut().for_each(|it| it.is_in_doubt |= is_under_way);
     group.withdraw_rollback();
     group.note_missed_restores(config);
     group.check().is_ok().then_some(group)

@@ -104,6 +104,8 @@ mod tests {
                 is_awaited: true,
                 command: None,
                 is_given_up: false,
+                is_in_doubt: false,
+                earlier: Vec::new(),
             }
             .into(),
         );

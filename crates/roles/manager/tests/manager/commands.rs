@@ -32,10 +32,11 @@ fn a_command_that_comes_after_its_ticket_its_settlement_or_its_manager_changes_n
     // The caller of a command that gets no answer waits like this.
     std::thread::sleep(Duration::from_secs(1));
     assert_eq!(send(&lapsed), 410);
+    assert_eq!([lapsed, settled].map(|id| settle(&lab, &id)), [Outcome::Void; 2]);
     lab.restart_manager(COMMAND_TIMEOUT);
     assert_eq!(send(&outlived), 410);
 
-    assert_eq!([lapsed, settled, outlived].map(|id| settle(&lab, &id)), [Outcome::Void; 3]);
+    assert_eq!(settle(&lab, &outlived), Outcome::Unknown);
     assert_eq!(lab.client.volumes(None).unwrap().len(), 1);
     assert_refused(lab.client.settle(&name("nonsense")), "not the id of a command");
 }
@@ -103,6 +104,26 @@ fn a_command_that_has_run_is_settled_as_done_and_never_runs_again() {
 
     lab.lose_catalog(COMMAND_TIMEOUT);
     assert_eq!(settle(&lab, &id), Outcome::Unknown);
+}
+
+#[test]
+fn a_command_whose_record_an_old_disk_lacks_is_never_called_void() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.manager = None;
+    let old = std::fs::read(lab.catalog_file()).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    let admin = Raw::new(&lab, "admin");
+    let id = ticket(&admin, 300);
+    let grow = json!({"size_bytes": 2 * MIB});
+    assert_eq!(admin.send_as(Some(&id), "POST /v1/volumes/v/grow", &grow).0, 200);
+    lab.manager = None;
+    std::fs::write(lab.catalog_file(), old).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    // These make the trail longer than the lost one was.
+    for _ in 0..8 {
+        lab.client.back_up_catalog().ok();
+        assert_eq!(settle(&lab, &id), Outcome::Unknown);
+    }
 }
 
 #[test]
