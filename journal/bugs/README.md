@@ -315,6 +315,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [serving-copy-omits-a-snapshot](new-serving-copy-omits-a-snapshot.md): A copy said that it served before it listed all of its snapshots.
 - [snapshot-reader-reconnects-to-other-data](new-snapshot-reader-reconnects-to-other-data.md): A reader of a snapshot reconnected to other data.
 - [rollback-loses-its-turn-to-a-schedule](new-rollback-loses-its-turn-to-a-schedule.md): A rollback failed because a schedule took a snapshot just then.
+- [L102](L102-half-a-disk-under-a-name.md): A snapshot had the unfinished volume of a copy or a restore.
 
 ## Schedules, locks and deleted volumes
 - [E2](E2-schedule-leaves-the-absent-site-nothing.md): A schedule left the absent site with no snapshot.
@@ -356,6 +357,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [restore-names-an-empty-volume](new-restore-names-an-empty-volume.md): `backup restore` succeeded with a volume that was all zeros.
 - [update-is-stuck-on-a-lost-block](new-update-is-stuck-on-a-lost-block.md): One lost block stopped a group's backups for good.
 - [repeated-restore-takes-another-point](new-repeated-restore-takes-another-point.md): A repeated `backup restore` took another point.
+- [G103](G103-restore-beside-an-nvme-host.md): An NVMe host was offered a restore's unfinished volume, and kept it open.
 
 ## The manager and the catalog
 - [L6](L6-forgotten-groups.md): The manager ignored the groups and volumes that the nodes reported and its catalog lacked.

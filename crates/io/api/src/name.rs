@@ -32,10 +32,10 @@ impl Name {
     }
 
     /// Whether it is what `volume copy` or `backup restore` calls a volume until that is whole.
-    pub fn is_draft(&self) -> bool {
+    pub fn is_like_a_drafts(&self) -> bool {
         let rest = self.0.strip_prefix("copying-").or_else(|| self.0.strip_prefix("restoring-"));
         let hash = rest.and_then(|it| it.split('-').next());
-        hash.is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
+        hash.is_some_and(|it| [8, 16].contains(&it.len()) && u64::from_str_radix(it, 16).is_ok())
     }
 }
 

@@ -10,8 +10,8 @@ use crate::types::ids::{ShardIndex, VolumeId, newtype};
 use crate::types::position::Position;
 use crate::types::time::WallTime;
 use crate::types::version::Version;
-use crate::util::since_20;
 use crate::util::tables::SmallVec;
+use crate::util::{since_20, since_21};
 
 /// The most snapshots that a shard holds. A read may have to search a layer for each.
 pub const SNAPSHOTS_MAX: usize = 256;
@@ -147,6 +147,9 @@ pub struct SnapshotOrders {
     /// Whether no snapshot will be deleted for its space, so that a full node need not wait for that.
     #[serde(default, with = "since_20")]
     pub none_gives_way: bool,
+    /// The images of volumes that a copy or a restore was still filling. Hosts cannot read them.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub unfinished: BTreeSet<VolumeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use twinsite_api::Name;
-use twinsite_api::admin::{Client, CreateVolume, SetVolume, VolumeView};
+use twinsite_api::admin::{Client, CreateVolume, Error, SetVolume, VolumeView};
 use twinsite_nbd_client::{Export, Gateway};
 use twinsite_protocol::types::fence::Access;
 use twox_hash::XxHash3_64;
@@ -49,13 +49,20 @@ impl Draft<'_> {
     ) -> Result<Filled> {
         // While it is shared, this process does not become its holder.
         let (&Draft { name, group, size_bytes, .. }, access) = (self, Access::Shared);
+        let create = |draft| {
+            let (name, group) = (name.clone(), group.clone());
+            client.create_volume(&CreateVolume { name, group, size_bytes, access, draft })
+        };
         match exists {
             true => client.set_volume(name, &SetVolume { access })?,
-            false => client.create_volume(&CreateVolume {
-                name: name.clone(),
-                group: group.clone(),
-                size_bytes,
-                access,
+            false => create(true).or_else(|error| match error {
+                // A manager of the last release knows a draft only by its name.
+                Error::Refused { message, .. }
+                    if message.contains("draft") && message.contains("field") =>
+                {
+                    create(false)
+                }
+                other => Err(other),
             })?,
         };
         let export = gateway.open_shared(name.as_str(), "restore")?;
@@ -68,6 +75,7 @@ impl Draft<'_> {
             filler.flush()
         };
         relay(gather, |batch| target.write(batch))?;
+        // The manager names it only if no promotion follows this.
         client.set_volume(name, &SetVolume { access: self.access })?;
         Ok(Filled { written_bytes: target.written_bytes, digest })
     }

@@ -233,7 +233,7 @@ pub(crate) fn run(
 ) -> anyhow::Result<()> {
     match command {
         Command::Create { name, group, size, access } => {
-            let request = CreateVolume { name, group, size_bytes: size, access: access.into() };
+            let request = CreateVolume { name, group, size_bytes: size, access: access.into(), draft: false };
             let volume = client.create_volume(&request)?;
             warn_if_oversized(client, [(&volume.name, size)]);
             format.print(&volume, |VolumeView { name, group, .. }| {

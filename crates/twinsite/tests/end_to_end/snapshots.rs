@@ -326,3 +326,26 @@ fn a_snapshot_is_copied_thinly_into_another_group_and_an_interrupted_copy_goes_o
         listed()[0]["used_bytes"].as_u64().is_some_and(|it| (40 * MIB..50 * MIB).contains(&it))
     });
 }
+
+#[test]
+fn a_snapshot_that_was_taken_during_a_copy_does_not_have_the_new_volume() {
+    let lab = Lab::with_volume("64MiB");
+    let data = lab.fill("a", "v", 0, 64 * MIB);
+    take(&lab, "s");
+    lab.add_volume("w", "other", "a", "1MiB");
+    lab.admin("group limit other --bandwidth 64KiB/s").succeeds();
+    let mut copy = lab.admin("volume copy v@s new --group other").spawn().unwrap();
+    let listed = || lab.report("volume list --group other")["volumes"].as_array().unwrap().clone();
+    eventually("it has begun", || {
+        listed().iter().any(|it| it["draft"] == true && it["pending"] == false)
+    });
+    lab.admin("snapshot create during --group other").succeeds();
+    lab.admin("group limit other --bandwidth none").succeeds();
+    assert!(copy.wait().unwrap().success());
+
+    assert!(lab.try_connect("a", "new@during").is_err());
+    lab.admin("volume clone new@during half").fails_saying("during");
+    assert_eq!(lab.report("group rollback other --to during")["unchanged"][0], "new");
+    lab.expect_contents("b", "new", &data);
+    lab.expect_contents("b", "new@before-rollback-1", &data);
+}

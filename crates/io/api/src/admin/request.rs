@@ -116,6 +116,10 @@ pub struct CreateVolume {
     pub size_bytes: u64,
     #[serde(default = "new_volume_access")]
     pub access: Access,
+    /// Keep it out of snapshots, backups and NVMe hosts' lists until it is renamed. The renaming is refused if
+    /// the group has been promoted since the volume's access was last set.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draft: bool,
 }
 
 fn new_volume_access() -> Access {

@@ -484,6 +484,9 @@ pub struct VolumeView {
     /// Whether it is a clone that a promotion has given up. It is not served, and can only be deleted.
     #[serde(default)]
     pub given_up: bool,
+    /// Whether a copy or a restore is still filling it. It is then in no snapshot or backup.
+    #[serde(default)]
+    pub draft: bool,
     /// Null until an upgrade from 0.4 has been finalised.
     #[serde(default)]
     pub nvme: Option<super::NamespaceView>,

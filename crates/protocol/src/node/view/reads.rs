@@ -187,7 +187,8 @@ impl ClientQuery {
         let out_of_range = Reply::Failed(Failure::OutOfRange);
         if !log.volumes().contains_key(&volume)
             && let Some((mark, ..)) = log.snapshots().find(volume)
-            && cx.durable.layout.snapshots.withholds(mark.id)
+            && let orders = &cx.durable.layout.snapshots
+            && (orders.withholds(mark.id) || orders.unfinished.contains(&volume))
         {
             return Err(out_of_range);
         }

@@ -292,5 +292,5 @@ fn changes(
 
 /// A clone that a promotion has given up has no data to copy.
 fn served_volumes(client: &Client, group: &Name) -> Result<Vec<VolumeView>> {
-    Ok(client.volumes(Some(group))?.into_iter().filter(|it| !it.given_up).collect())
+    Ok(client.volumes(Some(group))?.into_iter().filter(|it| !it.given_up && !it.draft).collect())
 }

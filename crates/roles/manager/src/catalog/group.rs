@@ -22,7 +22,7 @@ use twinsite_protocol::types::snapshot::PauseId;
 use twinsite_protocol::types::time::WallTime;
 
 use super::restores::MissedRestores;
-use super::{Deleted, Origin, Phase, Rollback, Schedule, Snapshot};
+use super::{Deleted, Draft, Origin, Phase, Rollback, Schedule, Snapshot};
 use crate::clock::{self, Counted, Reading};
 use twinsite_protocol::types::scrub;
 
@@ -113,8 +113,8 @@ pub(crate) struct Group {
     pub last_namespace: u32,
 }
 
-fn is_zero(number: &u32) -> bool {
-    *number == 0
+fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
+    *number == T::default()
 }
 
 /// The wanted state of a volume, and how much of it the shard has committed.
@@ -134,6 +134,12 @@ pub(crate) struct Volume {
     /// The group's revision in which it was created, or zero if that is not known.
     #[serde(default)]
     pub created_in: u64,
+    /// Set while a copy or a restore is filling it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub draft: Option<Draft>,
+    /// The group's revision in which it ceased to be a draft, or zero.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub whole_in: u64,
     /// The group's revision in which the volume's deletion was ordered, if it has been.
     pub deleted_in: Option<u64>,
     /// Whether it counts as any other volume again, unless its shard turns out to have deleted it.
@@ -434,6 +440,8 @@ impl Volume {
             spec,
             committed: None,
             created_in: 0,
+            draft: None,
+            whole_in: 0,
             deleted_in: None,
             deleted: None,
             is_purge_deferred: false,
@@ -526,6 +534,7 @@ impl Volume {
         // The limits leave the epoch room to rise, whatever a member or the clock says.
         let high = u64::from(promotions.min(1 << 16)) << 44;
         let epoch = AccessEpoch(high | clock::wall_time().0.min(1 << 43));
+        self.draft = self.draft.map(|_| Draft { promotions });
         let next = self.fence.access.changed_to(access);
         self.fence.access = next.max(AccessSetting { epoch, access });
         self.fence_pending = true;

@@ -122,7 +122,7 @@ impl Snapshot {
     }
 
     pub(crate) fn has(&self, volume: &Volume) -> bool {
-        self.is_newer_than(volume)
+        self.finds_whole(volume)
             && volume.deleted.as_ref().is_none_or(|it| self.ordered_in <= it.revision)
     }
 
@@ -190,6 +190,7 @@ impl Group {
             scope: self.ordered_snapshot().and_then(Snapshot::scope).map(Box::new),
             schedules: Some(self.schedules.keys().map(|it| NameHash::of(it.as_str())).collect()),
             none_gives_way: !self.schedules.values().any(|it| it.rule.gives_way),
+            unfinished: self.unfinished_images(),
             ..SnapshotOrders::default()
         };
         // Of one that was found on the nodes, it is not known which shards have only deleted it.

@@ -139,7 +139,14 @@ pub(crate) async fn rename(manager: Manager, old: Name, new: Name) -> Result<Vol
                 return Err(Error::OpenAtRename { volume: old.clone(), gateway });
             } else if volume.is_being_deleted() || volume.ordered_deletion.is_some() {
                 return Err(Error::BeingDeleted(old.clone()));
+            } else if volume.draft.is_some_and(|it| it.promotions != state.promotions(group.id)) {
+                return Err(Error::Malformed(format!(
+                    "nothing was changed: group {} has been promoted since volume {old} was filled, \
+                     so that may be incomplete; repeat its copy or restore",
+                    group.name
+                )));
             }
+            volume.make_whole(group);
             check_new(state, &planned, volume.spec.size)?;
             names::require_free_for(state, Some(volume.spec.id), [&planned].into_iter())?;
             volume.rename(planned.clone(), state.versions.in_force.get());

@@ -318,6 +318,7 @@ fn volume_view(
         clone_of: group.origin_of(volume).map(|(of, at)| format!("{}@{}", of.name, at.name)),
         limit: volume.limit,
         pending: volume.is_pending(),
+        draft: volume.is_draft(state.versions.in_force.get()),
         given_up: restores::is_given_up(state, group, volume),
         nvme: volume.namespace.map(|nsid| NamespaceView {
             nqn: subsystem_name(address.group, address.shard),

@@ -163,7 +163,7 @@ fn order(
         spared: group
             .volumes
             .iter()
-            .filter(|it| !target.is_newer_than(it))
+            .filter(|it| !target.finds_whole(it))
             .map(|it| it.spec.id)
             .collect(),
         revision: group.revision,

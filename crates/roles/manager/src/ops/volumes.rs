@@ -4,9 +4,10 @@ use twinsite_api::admin::{CreateVolume, VolumeView};
 use twinsite_api::{Name, words};
 use twinsite_protocol::types::ids::{GroupId, VolumeId};
 use twinsite_protocol::types::layout::VolumeSpec;
+use twinsite_protocol::types::version::Version;
 
 use super::{await_service, growth, inspect, reason, record};
-use crate::catalog::{Group, Volume};
+use crate::catalog::{Draft, Group, Volume};
 use crate::error::Error;
 use crate::manager::Manager;
 use crate::rules::attachments::Inheritance;
@@ -15,7 +16,7 @@ use crate::rules::{names, restores, revisions};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
-    let CreateVolume { name, group, size_bytes, access } = request;
+    let CreateVolume { name, group, size_bytes, access, draft } = request;
     let (volume, owner) = (name.clone(), group.clone());
     let plan = move |state: &State| {
         check_new(state, &volume, size_bytes)?;
@@ -23,6 +24,9 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
         let mut group = revisions::next(state, state.wanted.founded_group(&owner)?)?;
         let id = group.id;
         let added = group.add_volume(volume.clone(), next_shard(&group), size_bytes);
+        if draft && state.versions.in_force.get() >= Version::FACTS {
+            added.draft = Some(Draft { promotions: state.promotions(id) });
+        }
         added.set_access(access, state.promotions(id));
         Inheritance::of(state).pass_to(id, added);
         Ok(group)

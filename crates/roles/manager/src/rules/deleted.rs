@@ -28,6 +28,9 @@ pub(super) fn follow(state: &State, group: &Group, volume: &mut Volume, logged: 
     let former = volume.deleted.take().map(|it| it.former_name);
     let name = former.filter(|it| state.wanted.volume(it).is_err()).unwrap_or(volume.name.clone());
     let is_right = NameHash::of(name.as_str()) == hash;
+    if !is_right {
+        volume.make_whole(group);
+    }
     volume.name = if is_right { name } else { unlisted::volume_name(volume.spec.id) };
 }
 

@@ -17,6 +17,7 @@ use twinsite_protocol::types::ids::{
     GatewayId, GroupId, Lane, NodeId, ShardIndex, VolumeId, WitnessId,
 };
 use twinsite_protocol::types::limit::VolumeLimits;
+use twinsite_protocol::types::version::Version;
 use twinsite_protocol::witness::{Promotion, PromotionRefused};
 
 use super::Moment;
@@ -106,7 +107,7 @@ impl Orders {
     /// detachment or undeletion, so until one of its shard has been heard, they neither get nor lose a
     /// volume, and get no attachment.
     /// Nor do they get a name that the log lacks, since the catalog could forget it.
-    pub(super) fn list(&mut self, group: &Group, volumes: &[Volume]) {
+    pub(super) fn list(&mut self, group: &Group, volumes: &[Volume], in_force: Version) {
         let placements = Vec::from_iter(group.possible_members().copied());
         for volume in volumes {
             let Some(size) = volume.committed else { continue };
@@ -122,7 +123,7 @@ impl Orders {
                 logged_name: volume.fence.presence.named,
                 namespace: volume.namespace.map(|id| Namespace { id, size }),
                 // A host would see half of a draft, and keep it open, so that it could never get its name.
-                admissions: if volume.name.is_draft() {
+                admissions: if volume.is_draft(in_force) {
                     BTreeMap::new()
                 } else {
                     volume.admissions.clone()

@@ -180,7 +180,11 @@ impl State {
         let serving = Vec::from_iter(self.serving_shards(group));
         self.orders.seen_serving.entry(group.id).or_default().extend(serving);
         let followed = fences::follow(self, group);
-        self.orders.list(group, &followed.as_ref().unwrap_or(group).volumes);
+        self.orders.list(
+            group,
+            &followed.as_ref().unwrap_or(group).volumes,
+            self.versions.in_force.get(),
+        );
     }
 
     /// Lists the volumes of a shard that has just been heard in service for the first time.

@@ -264,6 +264,7 @@ impl Deployment {
             group: name("g"),
             size_bytes,
             access: twinsite_protocol::types::fence::Access::Auto,
+            draft: false,
         };
         self.client.create_volume(&request).map(drop)
     }

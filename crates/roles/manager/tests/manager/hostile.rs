@@ -656,6 +656,7 @@ fn a_genuine_volume_that_was_ignored_keeps_its_name_and_can_still_be_adopted() {
     lab.await_roles();
     let group = name(&format!("group-{}", genuine.group));
     let request = CreateVolume {
+        draft: false,
         name: name("v"),
         group: group.clone(),
         size_bytes: MIB,
@@ -756,8 +757,13 @@ fn known_issue_a_planted_volume_is_adopted_while_its_rightful_group_is_unheard()
 fn a_gateway_follows_no_volume_into_another_group() {
     let (lab, genuine, adopted) = with_adopted_false_claim();
     let group = lab.client.volume(&adopted).unwrap().group;
-    let later =
-        CreateVolume { name: name("w"), group, size_bytes: MIB, access: Default::default() };
+    let later = CreateVolume {
+        name: name("w"),
+        group,
+        size_bytes: MIB,
+        access: Default::default(),
+        draft: false,
+    };
     lab.client.create_volume(&later).unwrap();
     eventually(true, || lab.world().directory.volumes.contains_key("w"));
     let mut volumes = lab.world().directory.volumes.clone();

@@ -98,3 +98,26 @@ fn nobody_takes_a_name_that_the_manager_makes_from_an_id() {
     assert_refused(lab.create_group(&format!("group-{id}{id}"), GroupOptions::default()), words);
     lab.create_volume("volume-1", MIB).unwrap();
 }
+
+#[test]
+fn a_draft_is_named_only_if_no_promotion_has_followed_its_filling() {
+    use twinsite_api::admin::{CreateVolume, SetVolume};
+
+    let lab = Deployment::with_volume(GroupOptions::default());
+    let (draft, access) = (name("draft"), Default::default());
+    let request = CreateVolume {
+        name: draft.clone(),
+        group: name("g"),
+        size_bytes: MIB,
+        access,
+        draft: true,
+    };
+    assert!(lab.client.create_volume(&request).unwrap().draft);
+    lab.world().promote(twinsite_protocol::types::ids::Site::B).unwrap();
+    eventually(1, || lab.group().serving_sites.len());
+    // The manager has heard the promoted copy once that has committed this.
+    lab.create_volume("w", MIB).unwrap();
+    assert_refused(lab.client.rename_volume(&draft, name("whole")), "has been promoted since");
+    lab.client.set_volume(&draft, &SetVolume { access }).unwrap();
+    assert!(!lab.client.rename_volume(&draft, name("whole")).unwrap().draft);
+}

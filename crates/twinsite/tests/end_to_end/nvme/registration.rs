@@ -123,7 +123,12 @@ fn a_host_that_gets_every_new_volume_gets_a_copy_once_that_is_whole() {
     lab.admin("snapshot create s --group g").succeeds();
     lab.admin("volume copy v@s copy --group g").succeeds();
     lab.admin("volume clone v@s clone").succeeds();
-    for volume in ["copy", "clone"] {
+    let gateway = lab.gateway("a");
+    lab.admin(&format!("backup update kept --group g --gateway {gateway}")).succeeds();
+    let restore =
+        format!("backup restore kept --group g --volume v --suffix 2 --gateway {gateway}");
+    lab.admin(&restore).succeeds();
+    for volume in ["copy", "clone", "v2"] {
         let mut path = Path::open(&lab, "b", &host, volume);
         assert_eq!((path.read(), path.write(2)), (1, Status::SUCCESS), "{volume}");
     }
