@@ -403,6 +403,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [stale-gateway-keeps-a-name-in-use](new-stale-gateway-keeps-a-name-in-use.md): Two volumes could not get their names back.
 - [wait-outlasts-a-silent-manager](new-wait-outlasts-a-silent-manager.md): A command went on waiting for a silent manager that another had replaced.
 - [L107](L107-void-without-proof.md): `command settle` took a missing record for proof that a command was void.
+- [restore-detaches-an-undeleted-volume](new-restore-detaches-an-undeleted-volume.md): A restored catalog took an undeleted volume from its guest.
 
 ## Status and advice
 - [S1](S1-witness-shown-as-ready.md): The witness was shown as ready when no node reached it, or when its disk had hung.

@@ -577,9 +577,10 @@ fn add_names_of(state: &State, group: &mut Group, saved: &Group) {
     }
 }
 
-/// Only the gateways know of the hosts that were attached since the backup.
+/// Only the gateways know of the hosts that were attached since the backup. A volume that it has as deleted
+/// may have been undeleted, and otherwise loses them again once its log has been heard.
 fn add_attachments_of_gateways(state: &State, directories: &Recollections, saved: &mut Group) {
-    for volume in saved.volumes.iter_mut().filter(|it| it.deleted.is_none()) {
+    for volume in &mut saved.volumes {
         for (host, epoch) in directories.hosts(state, saved.key, volume.spec.id) {
             let latest = volume.hosts.entry(host).or_insert(epoch);
             *latest = epoch.max(*latest);

@@ -73,6 +73,17 @@ fn a_deleted_volume_is_not_listed_under_a_name_that_it_had_given_up() {
 }
 
 #[test]
+fn an_old_catalog_keeps_the_hosts_of_a_volume_that_has_been_undeleted() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.client.delete_volume(&name("v")).unwrap();
+    let backup = back_up(&mut lab);
+    lab.client.undelete_volume(&name("v"), Some(name("w"))).unwrap();
+    lab.client.attach(&name("w"), &name("kept")).unwrap();
+    restore(&mut lab, &backup);
+    assert_eq!(hosts_at_the_gateway(&lab), ["kept", "last"]);
+}
+
+#[test]
 fn an_old_catalog_withdraws_no_volume_that_has_been_undeleted() {
     let mut lab = Deployment::with_volume(GroupOptions::default());
     lab.client.delete_volume(&name("v")).unwrap();
