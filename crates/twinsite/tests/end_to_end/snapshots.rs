@@ -333,7 +333,7 @@ fn a_snapshot_that_was_taken_during_a_copy_does_not_have_the_new_volume() {
     let data = lab.fill("a", "v", 0, 64 * MIB);
     take(&lab, "s");
     lab.add_volume("w", "other", "a", "1MiB");
-    lab.admin("group limit other --bandwidth 64KiB/s").succeeds();
+    lab.admin("group limit other --bandwidth 1MiB/s").succeeds();
     let mut copy = lab.admin("volume copy v@s new --group other").spawn().unwrap();
     let listed = || lab.report("volume list --group other")["volumes"].as_array().unwrap().clone();
     eventually("it has begun", || {

@@ -130,11 +130,10 @@ impl Engine {
         }
     }
 
-    /// Returns a function by which any thread can [say](crate::Store::set_short) whether the disk is short
-    /// of space.
-    pub fn shortage_setter(&self) -> impl Fn(bool) + Send + use<> {
+    /// Returns a function by which any thread can [say](crate::Store::set_free_space) how much space is free.
+    pub fn free_space_setter(&self) -> impl Fn(u64) + Send + use<> {
         let store = self.performer.store.clone();
-        move |is_short| lock(&store).set_short(is_short)
+        move |bytes| lock(&store).set_free_space(bytes)
     }
 
     /// Returns a function by which any thread can [change the master key](crate::Store::set_master_key).

@@ -279,6 +279,16 @@ impl Store {
         self.is_short = is_short;
     }
 
+    /// The same for a store that has so many bytes of the disk's free space to itself. A resync stops before the last
+    /// of them are taken, and goes on only once the blocks that it has replaced have been given back.
+    pub fn set_free_space(&mut self, bytes: u64) {
+        let is_staging = self.root.stacks.all_staged().next().is_some();
+        self.set_short(bytes == 0 || bytes < Store::AMPLE_FREE_BYTES && is_staging);
+    }
+
+    /// No resync asks for more than this for the blocks that it replaces.
+    pub const AMPLE_FREE_BYTES: u64 = 1 << 30;
+
     /// Whether a checkpoint would fold a layer, merge a zone, mend a page or a file, or give space back, even with nothing unsaved.
     pub fn has_cleanup_work(&self) -> bool {
         self.root.has_cleanup_work()

@@ -104,6 +104,21 @@ fn a_volume_with_a_few_dense_zones_among_sparse_ones_is_counted_exactly() {
 }
 
 #[test]
+fn a_store_that_stages_on_a_tight_disk_gives_back_the_blocks_that_were_staged_again() {
+    let disk = &mut SimDisk::new();
+    let mut node = start(disk);
+    let mut stage = |node: &mut Recovered, step| {
+        let pieces = (0..BLOCKS).step_by(step).map(data).collect();
+        node.store.apply(Change::Stage { volume: image(0), pieces });
+        settle(node, disk)
+    };
+    assert_eq!(stage(&mut node, 1), BLOCKS);
+    assert!(stage(&mut node, 16) > BLOCKS);
+    node.store.set_free_space(BLOCK);
+    assert_eq!(settle(&mut node, disk), BLOCKS);
+}
+
+#[test]
 fn a_restart_goes_on_giving_back_trimmed_space() {
     let disk = &mut SimDisk::new();
     let mut node = filled(disk);

@@ -76,7 +76,7 @@ impl Lanes {
                 self.manager.in_force.clone(),
             )?,
         });
-        let set_short = engine.shortage_setter();
+        let tell_store = engine.free_space_setter();
         let environment = NodeEnvironment {
             store: Delegation::new(self.assistant.clone(), engine.performer()),
             engine: ManuallyDrop::new(engine),
@@ -86,7 +86,7 @@ impl Lanes {
             synced: last,
             is_stalled: false,
             is_full: false,
-            written: self.space.add_lane(move |input| for_space.order(input), set_short),
+            written: self.space.add_lane(move |input| for_space.order(input), tell_store),
             completions,
             diverged_data,
             mailbox,

@@ -13,7 +13,7 @@ use twinsite_api::sync::DiskUse;
 use twinsite_protocol::node::NodeInput;
 use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::{DiskFaults, FaultFile, LANES_MAX, NodeSettings};
-use twinsite_storage::lane_folder;
+use twinsite_storage::{Store, lane_folder};
 
 use super::disk_probe::DiskProbe;
 
@@ -59,13 +59,13 @@ impl SpaceWatcher {
         self.space.clone()
     }
 
-    /// `set_short` tells the lane's store whether the node has no free space beyond its reserves.
+    /// `tell_store` tells the lane's store its share of the node's free space beyond the reserves.
     pub(super) fn add_lane(
         &self,
         report: impl Fn(NodeInput) + Send + 'static,
-        set_short: impl Fn(bool) + Send + 'static,
+        tell_store: impl Fn(u64) + Send + 'static,
     ) -> SpaceUse {
-        let listener = Listener::new(report, set_short);
+        let listener = Listener::new(report, tell_store);
         self.join.send(listener).expect("the thread never ends");
         self.thread.unpark();
         SpaceUse {
@@ -234,17 +234,17 @@ struct Told {
 struct Listener {
     report: Box<dyn Fn(NodeInput) + Send>,
     room: Option<u64>,
-    set_short: Box<dyn Fn(bool) + Send>,
-    is_short: Option<bool>,
+    tell_store: Box<dyn Fn(u64) + Send>,
+    share: Option<u64>,
 }
 
 impl Listener {
     fn new(
         report: impl Fn(NodeInput) + Send + 'static,
-        set_short: impl Fn(bool) + Send + 'static,
+        tell_store: impl Fn(u64) + Send + 'static,
     ) -> Listener {
-        let (report, set_short) = (Box::new(report), Box::new(set_short));
-        Listener { report, room: None, set_short, is_short: None }
+        let (report, tell_store) = (Box::new(report), Box::new(tell_store));
+        Listener { report, room: None, tell_store, share: None }
     }
 }
 
@@ -257,10 +257,10 @@ impl Told {
 
     fn update(&mut self, disk: DiskUse, full: bool) {
         let (free, nearly_full) = (disk.free_bytes, disk.refuses_writes);
-        let is_short = free == 0;
+        let share = free.div_ceil(self.lanes.len().max(1) as u64).min(Store::AMPLE_FREE_BYTES);
         for lane in &mut self.lanes {
-            if lane.is_short.replace(is_short) != Some(is_short) {
-                (lane.set_short)(is_short);
+            if lane.share.replace(share) != Some(share) {
+                (lane.tell_store)(share);
             }
             if lane.room.replace(free) != Some(free) {
                 (lane.report)(NodeInput::FreeSpace(free));
