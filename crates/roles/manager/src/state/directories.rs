@@ -76,19 +76,24 @@ impl Directories {
         let revoked = revoked.map(|(_, it)| (it.address.volume, it.revoked.clone()));
         self.revoked.insert(gateway, revoked.collect());
         let volumes = wanted.groups().flat_map(|group| &group.volumes);
-        let listed: HashMap<_, _> = volumes.map(|volume| (&volume.name, volume)).collect();
+        let listed: HashMap<_, _> = volumes.map(|volume| (volume.spec.id, volume)).collect();
         let (mut unlisted, mut attached) = (HashMap::new(), HashMap::new());
-        for (name, mut listing) in all {
-            let Some(volume) = listed.get(&name).filter(|it| it.spec.id == listing.address.volume)
-            else {
+        for (name, listing) in all {
+            let volume = listed.get(&listing.address.volume);
+            if let Some(volume) = volume {
+                // It may have been renamed or undeleted since.
+                let mut hosts = listing.hosts.clone();
+                hosts.retain(|host, epoch| {
+                    *epoch < EPOCH_BOUND
+                        && (volume.deleted.is_some() || volume.has_forgotten(host, *epoch))
+                });
+                attached.extend(
+                    (!hosts.is_empty()).then(|| (volume.spec.id, (hosts, listing.pass.clone()))),
+                );
+            }
+            if volume.is_none_or(|it| it.name != name) {
                 unlisted.insert(name, listing);
-                continue;
-            };
-            listing
-                .hosts
-                .retain(|host, epoch| *epoch < EPOCH_BOUND && volume.has_forgotten(host, *epoch));
-            let Listing { hosts, pass, .. } = listing;
-            attached.extend((!hosts.is_empty()).then_some((volume.spec.id, (hosts, pass))));
+            }
         }
         self.unlisted.insert(gateway, unlisted);
         self.attached.extend((!attached.is_empty()).then_some((gateway, attached)));

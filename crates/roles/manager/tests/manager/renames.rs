@@ -74,13 +74,24 @@ fn a_deleted_volume_is_not_listed_under_a_name_that_it_had_given_up() {
 
 #[test]
 fn an_old_catalog_keeps_the_hosts_of_a_volume_that_has_been_undeleted() {
-    let mut lab = Deployment::with_volume(GroupOptions::default());
-    lab.client.delete_volume(&name("v")).unwrap();
-    let backup = back_up(&mut lab);
-    lab.client.undelete_volume(&name("v"), Some(name("w"))).unwrap();
-    lab.client.attach(&name("w"), &name("kept")).unwrap();
-    restore(&mut lab, &backup);
-    assert_eq!(hosts_at_the_gateway(&lab), ["kept", "last"]);
+    for is_lost in [false, true] {
+        let mut lab = Deployment::with_volume(GroupOptions::default());
+        lab.client.delete_volume(&name("v")).unwrap();
+        let (saved, disk) = (lab.client.back_up_catalog().unwrap(), back_up(&mut lab));
+        lab.client.undelete_volume(&name("v"), Some(name("w"))).unwrap();
+        // That is the gateway's own name.
+        lab.client.attach(&name("w"), &name("caller")).unwrap();
+        if is_lost {
+            lab.lose_catalog(twinsite_manager::COMMAND_TIMEOUT);
+            // This waits for the gateway's directory.
+            lab.create_volume("u", MIB).unwrap_err();
+            lab.client.restore_catalog(saved).unwrap();
+        } else {
+            restore(&mut lab, &disk);
+        }
+        let hosts = || lab.client.volumes(None).unwrap().pop().map(|it| it.hosts);
+        eventually(Some(vec![name("caller")]), hosts);
+    }
 }
 
 #[test]
