@@ -255,6 +255,8 @@ fn no_write_fails_while_snapshots_keep_giving_way() {
         .iter()
         .for_each(|site| drop(lab.control(&format!("disk-fault {site}-node-0 small")).succeeds()));
     let mut host = lab.connect("a", "v");
+    // A snapshot that has no data would rightly stay.
+    host.write(0, &noise(99, MIB)).unwrap();
     lab.admin("snapshot schedule set often --group g --every 1s --keep 60 --gives-way").succeeds();
     let mut oldest = None;
     for round in 0..30 {
