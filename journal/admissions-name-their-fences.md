@@ -18,5 +18,7 @@ The policy has only what must hold at a gateway that has heard nothing: the olde
 - The serial looked unnecessary once the admission named a fence. But a host that has been outrun has met no fence, and neither has a machine with another host id. The serial stays, so that one `volume attach` gives at most one grant.
 - To date a fence by the entry at which the host's record noticed it would have voided an admission that was made in between. The record takes the seat's own floor instead.
 - To demand `volume attach` for every change of machine would have broken the replacement of a machine by `hosts register`. A machine that has never had the grant has no old caches, so the record remembers the last eight that have.
+- The host id looked like a fact about a machine. The test with a real guest then failed: Linux 6.1 without `/etc/nvme/hostid` shows each controller another. Such a machine is known by its address.
 
-**What stays.** A promoted log may never have heard of a host. If the catalog has lost that attachment too, a set that pairs the two again admits the host, as it would any new one.
+**What stays.** Two machines behind one address pass for one if each opens its first path at another gateway before either has opened a second or has written.
+A promoted log may never have heard of a host. If the catalog has lost that attachment too, a set that pairs the two again admits the host, as it would any new one.

@@ -60,6 +60,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [Z107](Z107-rescan-shrinks-a-disk.md): A rescan shrinks a mounted disk.
 - [Z108](Z108-restored-catalog-ends-a-fence.md): A restored catalog ends a host's fence, or revives its old proof.
 - [Z110](Z110-adoption-renumbers-namespaces.md): After an adoption, Linux writes into other volumes.
+- [old-catalog-withdraws-an-attachment](new-old-catalog-withdraws-an-attachment.md): A catalog on an old disk withdraws an attachment for a moment.
 - [G110](G110-new-gateway-never-serves-a-host.md): After a restored catalog, a new gateway never serves a host.
 
 ## Guests, libvirt and migration

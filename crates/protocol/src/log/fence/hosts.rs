@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::machines::Machines;
 use super::marks::{LastUses, PathWrites, Use};
 use super::occupant::{Errand, Occupant};
 use super::table::{SeatRules, Table};
@@ -26,9 +27,6 @@ use crate::util::since_21;
 
 /// At how many gateways a roll call reaches a host.
 const GATEWAYS_MAX: usize = 16;
-
-/// So many of the machines that have had a host's name are remembered.
-const MACHINES_MAX: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Host {
@@ -52,35 +50,6 @@ pub(super) struct Host {
     oldest_path: Index,
     #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     machines: Machines,
-}
-
-/// The machines that have connected under a host's name.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Machines {
-    /// The latest comes first, and has the grant.
-    known: Vec<NameHash>,
-    /// The newest registration that it has shown.
-    registration: u64,
-}
-
-impl Machines {
-    /// A new registration passes the grant to a machine that has never had it, and so has no old caches.
-    fn lets_in(&self, HostAttachment { machine, registration, .. }: HostAttachment) -> bool {
-        let is_successor = |it| registration > self.registration && !self.known.contains(&it);
-        self.known.is_empty()
-            || self.known.first() == machine.as_ref()
-            || machine.is_some_and(is_successor)
-    }
-
-    /// Returns whether it has taken another's place.
-    fn note(&mut self, machine: NameHash, registration: u64) -> bool {
-        let is_another = self.known.first().is_some_and(|it| *it != machine);
-        self.known.retain(|it| *it != machine);
-        self.known.insert(0, machine);
-        self.known.truncate(MACHINES_MAX);
-        self.registration = self.registration.max(registration);
-        is_another
-    }
 }
 
 impl Host {
@@ -190,6 +159,7 @@ impl Fences {
     fn grant_for(
         &self,
         now: Now,
+        gateway: GatewayId,
         name: NameHash,
         attached: HostAttachment,
     ) -> Result<GrantId, Failure> {
@@ -207,7 +177,7 @@ impl Fences {
         let fence = self.ended.max(host.floor).max(table.get(self.seat_of_host(name)).floor);
         let is_lifted = lifts.is_some_and(|it| fence <= it.max(host.grant.number));
         let may_renew = era == now.era && serial > host.serials.1 && is_lifted || revives;
-        match host.machines.lets_in(attached) {
+        match host.machines.lets_in(gateway, machine, registration) {
             true if !may_renew || self.can_write(host) => Ok(host.grant),
             // Its gateway has yet to hear of version 21.
             false if machine.is_none() => Err(Failure::Unavailable),
@@ -244,7 +214,7 @@ impl Fences {
         let name = who.host.as_deref().map(NameHash::of).ok_or(Fenced::NeedsCertificate)?;
         let has_facts = version >= Version::FACTS;
         let grant = match has_facts {
-            true => self.grant_for(now, name, attached)?,
+            true => self.grant_for(now, gateway, name, attached)?,
             false => self.grant_under_20(now, name, attached)?,
         };
         self.check_applicant(now, who, grant)?;
@@ -277,7 +247,7 @@ impl Fences {
             serials.1 = serials.1.max(attached.serial);
         }
         if let Some(machine) = attached.machine.filter(|_| has_facts)
-            && machines.note(machine, attached.registration)
+            && machines.note(gateway, machine, attached.registration, !paths.is_empty())
         {
             *oldest_path = now.index;
         }
@@ -344,6 +314,7 @@ impl Fences {
         if let Some((path, _)) = write.token.authority.path_and_mark()
             && let Some(host) = self.table().host_mut(write.token.host)
         {
+            host.machines.note_write();
             let is_numbered = matches!(write.token.authority, Authority::HostWrite { .. });
             host.writes.note(Use { path, at: now }, write.piece.extent(), is_numbered);
         }
@@ -390,7 +361,7 @@ impl Fences {
 impl Validate for Host {
     fn validate(&self) -> Validity {
         at_most(self.paths.len(), GATEWAYS_MAX).and(self.grant.number.validate())?;
-        at_most(self.machines.known.len(), MACHINES_MAX).and(self.floor.validate())?;
+        self.machines.validate().and(self.floor.validate())?;
         self.writes.validate()
     }
 }

@@ -18,6 +18,7 @@ mod format_19;
 mod hosts;
 #[cfg(test)]
 mod lives;
+mod machines;
 mod marks;
 #[cfg(test)]
 mod model;

@@ -1,5 +1,7 @@
 //! What is said of a registered host, which reconnects by itself and may have several paths at once.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 
 use super::{AttachmentEpoch, NameHash};
@@ -24,9 +26,24 @@ pub struct HostAttachment {
     /// The revision of the registration under which the host has proved itself.
     #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub registration: u64,
-    /// Stands for the NQN and the host id with which it has connected.
     #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
-    pub machine: Option<NameHash>,
+    pub machine: Option<Machine>,
+}
+
+/// What tells the machines apart that connect under one host's name. Each hash includes the NQN.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Machine {
+    /// Of its host id.
+    pub id: NameHash,
+    /// Of the address from which it has connected.
+    pub address: NameHash,
+}
+
+impl Machine {
+    pub fn new(nqn: &str, host_id: [u8; 16], address: IpAddr) -> Machine {
+        let id = NameHash::of(&format!("{nqn} {:032x}", u128::from_be_bytes(host_id)));
+        Machine { id, address: NameHash::of(&format!("{nqn} {}", address.to_canonical())) }
+    }
 }
 
 impl HostAttachment {

@@ -28,7 +28,7 @@ pub use self::grant::{
     BadGrant, Grant, GrantId, ProcessRecord, Role, SEAT_NAME_MAX, SEATS_MAX, SeatId,
 };
 pub use self::host::{
-    HostAttachment, Registrant, ReservationChange, ReservationKind, ReservationReport,
+    HostAttachment, Machine, Registrant, ReservationChange, ReservationKind, ReservationReport,
 };
 pub use self::owner::{ClaimKind, ClaimTerms, Ending, GuestId, Memory, Owner, Profile};
 pub use self::policy::{

@@ -56,6 +56,11 @@ fn follow_gateways(state: &State, volume: &mut Volume, host: &Name) {
 /// Returns the group with the attachments that only gateways remember, if there are any. The logs must have
 /// said which have ended. One gateway's word counts only for its own attachment.
 pub(super) fn recover(state: &State, group: &Group) -> Option<Group> {
+    with_remembered(state, group).filter(|_| super::revisions::is_current(state, group))
+}
+
+/// The same, whether or not the record may be saved yet.
+pub(crate) fn with_remembered(state: &State, group: &Group) -> Option<Group> {
     let mut found = Vec::new();
     for (at, volume) in group.volumes.iter().enumerate().filter(|(_, it)| !it.unconfirmed) {
         let answers = || state.directories.attached(volume.spec.id);
@@ -76,8 +81,7 @@ pub(super) fn recover(state: &State, group: &Group) -> Option<Group> {
             found.extend(believed.map(|(host, epoch)| (at, host.clone(), epoch)));
         }
     }
-    let is_due = !found.is_empty() && super::revisions::is_current(state, group);
-    let mut next = is_due.then(|| group.clone())?;
+    let mut next = (!found.is_empty()).then(|| group.clone())?;
     found.into_iter().for_each(|(at, host, epoch)| _ = next.volumes[at].hosts.insert(host, epoch));
     Some(next)
 }

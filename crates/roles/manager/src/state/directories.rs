@@ -9,8 +9,8 @@ use twinsite_protocol::types::fence::{AttachmentEpoch, Detachment, NameHash, Rev
 use twinsite_protocol::types::ids::{GatewayId, GroupId, GroupKey, VolumeId};
 use twinsite_protocol::types::scope::Pass;
 
-use super::State;
 use super::wanted::Wanted;
+use super::{Moment, REPORT_TTL, State};
 use crate::ops::registrations;
 use crate::rules::scopes::Bearer;
 
@@ -32,6 +32,8 @@ pub(crate) struct Directories {
     unlisted: BTreeMap<GatewayId, HashMap<Name, Listing>>,
     /// From the same answers, the attachments of listed volumes that the catalog lacked.
     attached: BTreeMap<GatewayId, HashMap<VolumeId, (Hosts, Option<Pass>)>>,
+    /// When each gateway first answered.
+    first_answers: BTreeMap<GatewayId, Moment>,
     /// From the same answers, the ended attachments of each volume that has any.
     revoked: BTreeMap<GatewayId, HashMap<VolumeId, Revocations>>,
     /// From the same answers, the ids of namespaces that the catalog lacked.
@@ -55,6 +57,13 @@ impl Directories {
         self.answered.contains(&gateway)
     }
 
+    /// Whether the gateway must get no orders yet. They would overwrite its answer, or take away attachments
+    /// that the catalog lacks before another gateway has had time to confirm them.
+    pub(super) fn withholds_orders(&self, gateway: GatewayId, now: Moment) -> bool {
+        let is_recent = self.first_answers.get(&gateway).is_some_and(|at| now < *at + REPORT_TTL);
+        self.awaited.contains(&gateway) || is_recent && self.attached.contains_key(&gateway)
+    }
+
     /// Whether no gateway has answered since this manager started.
     pub(crate) fn are_unknown(&self) -> bool {
         self.unlisted.is_empty()
@@ -65,11 +74,12 @@ impl Directories {
         gateway: GatewayId,
         all: Vec<(Name, Listing)>,
         ids: NamespaceIds,
-        wanted: &Wanted,
+        (wanted, now): (&Wanted, Moment),
     ) {
         if !self.answered.insert(gateway) {
             return;
         }
+        self.first_answers.entry(gateway).or_insert(now);
         self.hear_namespaces(gateway, ids, wanted);
         self.hear_admissions(gateway, &all, wanted);
         let revoked = all.iter().filter(|(_, it)| it.revoked != Revocations::default());

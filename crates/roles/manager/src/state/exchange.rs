@@ -197,7 +197,12 @@ impl Role for Gateways {
                     body.registrations,
                     &state.registrations,
                 );
-                state.directories.hear(call.id, body.directory, body.namespaces, &state.wanted);
+                state.directories.hear(
+                    call.id,
+                    body.directory,
+                    body.namespaces,
+                    (&state.wanted, state.now),
+                );
             }
             if gathered_after.manager == state.run {
                 let listed = state.portals.get(&*state.name_of(Peer::Gateway(call.id)));
@@ -215,7 +220,7 @@ impl Role for Gateways {
     }
 
     fn orders(state: &State, id: GatewayId, version: u64) -> (Vec<GatewayOrder>, u64) {
-        if state.directories.awaited.contains(&id) {
+        if state.directories.withholds_orders(id, state.now) {
             return (Vec::new(), version);
         }
         let Orders { gateways: feed, gateways_resent, gateway_resent, .. } = &state.orders;

@@ -14,6 +14,7 @@ use twinsite_protocol::types::version::Version;
 use super::orders::Subject;
 use super::{REPORT_TTL, State};
 use crate::catalog::{Disregard, Group};
+use crate::rules::attachments;
 use crate::rules::fences;
 
 /// A site must have counted as silent for this long before groups are founded without it.
@@ -175,14 +176,17 @@ impl State {
         true
     }
 
-    /// Sends the group's volumes to the gateways, with the reported fences, which may be unsaved.
+    /// Sends the group's volumes to the gateways, with the reported fences and the attachments that are being
+    /// regained, which may be unsaved.
     fn list_volumes(&mut self, group: &Group) {
         let serving = Vec::from_iter(self.serving_shards(group));
         self.orders.seen_serving.entry(group.id).or_default().extend(serving);
         let followed = fences::follow(self, group);
+        let followed = followed.as_ref().unwrap_or(group);
+        let recovered = attachments::with_remembered(self, followed);
         self.orders.list(
             group,
-            &followed.as_ref().unwrap_or(group).volumes,
+            &recovered.as_ref().unwrap_or(followed).volumes,
             self.versions.in_force.get(),
         );
     }

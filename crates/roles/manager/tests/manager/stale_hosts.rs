@@ -5,6 +5,7 @@
 //! kept, and write everywhere else. Each volume must keep its namespace's id.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -13,11 +14,12 @@ use twinsite_api::admin::{
     Adopt, ChangeHostSet, DeleteVolume, GroupOptions, HostSetChange, RegisterHost, ReleaseVolume,
     SetVolume,
 };
-use twinsite_api::sync::{Directory, Listing};
+use twinsite_api::sync::{self, Directory, Listing};
+use twinsite_identity::Role;
 use twinsite_manager::COMMAND_TIMEOUT;
 use twinsite_protocol::log::rig::OneVolume;
-use twinsite_protocol::types::fence::{Access, HostAttachment, NameHash};
-use twinsite_protocol::types::ids::{Site, VolumeId};
+use twinsite_protocol::types::fence::{Access, HostAttachment, Machine};
+use twinsite_protocol::types::ids::{GatewayId, Site, VolumeId};
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::version::Version;
 
@@ -63,6 +65,11 @@ fn listing(directory: &Directory, id: VolumeId) -> Option<&Listing> {
     directory.volumes.values().find(|it| it.address.volume == id)
 }
 
+fn request_for(machine: u64) -> RegisterHost {
+    let (nqn, from) = (format!("nqn.2027-01.test:{machine}"), vec![[192, 0, 2, 1].into()]);
+    RegisterHost { nqn, site: Site::A, from, new_secret: false }
+}
+
 impl Ledger {
     fn new(seed: u64) -> Ledger {
         let lab = Deployment::new(1);
@@ -91,10 +98,7 @@ impl Ledger {
     }
 
     fn register(&self) {
-        let (nqn, from) =
-            (format!("nqn.2027-01.test:{}", self.machine), vec![[192, 0, 2, 1].into()]);
-        let request = RegisterHost { nqn, site: Site::A, from, new_secret: false };
-        self.lab.client.register_host(&name(HOST), &request).unwrap();
+        self.lab.client.register_host(&name(HOST), &request_for(self.machine)).unwrap();
     }
 
     fn change_set(&self, change: HostSetChange) {
@@ -222,7 +226,8 @@ impl Ledger {
     ) -> Option<Result<(), Failure>> {
         let (attachment, attached) =
             directory.nvme.entitlement(listing(directory, id)?, &name(HOST))?;
-        let attached = HostAttachment { machine: Some(NameHash(machine)), ..attached };
+        let machine = Machine::new(&machine.to_string(), [1; 16], [192, 0, 2, 1].into());
+        let attached = HostAttachment { machine: Some(machine), ..attached };
         let mut world = self.lab.world();
         let log = world.only_group().logs.get_mut(&id).unwrap();
         Some(log.connect(HOST, attachment, attached).and_then(|token| log.write(HOST, token)))
@@ -343,4 +348,36 @@ fn volumes_that_are_adopted_while_no_gateway_is_heard_keep_their_namespaces() {
     lab.client.adopt_unlisted().unwrap();
     eventually(8, || ids(&lab).len());
     assert_eq!(ids(&lab), before);
+}
+
+#[test]
+fn a_catalog_on_an_old_disk_takes_no_attachment_from_the_gateways_even_for_a_moment() {
+    let mut lab = Deployment::with_volume(GroupOptions::default());
+    lab.manager = None;
+    let old = std::fs::read(lab.catalog_file()).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    lab.client.attach(&name("v"), &name("caller")).unwrap();
+    let has_host = |it: &Directory| it.volumes["v"].hosts.contains_key("caller");
+    eventually(true, || has_host(&lab.world().directory));
+    lab.gateway = None;
+    let (id, cached, seen) =
+        (GatewayId(0), lab.world().directory.clone(), Arc::new(Mutex::new(Vec::new())));
+    let published = seen.clone();
+    let publish =
+        move |it: &Directory, _| published.lock().unwrap().push((has_host(it), it.volumes.len()));
+    let contact = lab.contact(Role::Gateway(Site::A, id));
+    let status = || Some(Default::default());
+    lab.gateway =
+        Some(sync::gateway(&contact, id, cached, Default::default(), publish, |_| {}, status));
+
+    // The shard is heard only once the gateway takes orders, as a registration shows.
+    (lab.manager, lab.world().members_are_apart) = (None, true);
+    std::fs::write(lab.catalog_file(), old).unwrap();
+    lab.restart_manager(COMMAND_TIMEOUT);
+    lab.client.register_host(&name(HOST), &request_for(0)).unwrap();
+    lab.world().members_are_apart = false;
+    eventually(vec![name("caller")], || lab.client.volume(&name("v")).unwrap().hosts);
+    lab.create_volume("w", MIB).unwrap();
+    eventually(Some(2), || seen.lock().unwrap().last().map(|it| it.1));
+    assert!(seen.lock().unwrap().iter().all(|it| it.0));
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use twinsite_protocol::gateway::{ConnectionId, Identity, Tag};
 use twinsite_protocol::mutants::{self, Mutant};
 use twinsite_protocol::types::extent::{Extent, SECTOR};
-use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, HostAttachment, NameHash};
+use twinsite_protocol::types::fence::{Attachment, AttachmentEpoch, HostAttachment, Machine};
 use twinsite_protocol::types::ids::{GatewayId, Peer, Site, VolumeId};
 use twinsite_protocol::types::outcome::{Failure, Outcome};
 use twinsite_protocol::types::position::Index;
@@ -147,7 +147,8 @@ impl Initiators {
         let serial = AttachmentEpoch(attachment.map_or(0, |it| it.0.serial.0 + 1));
         let era = evidence.membership(evidence.history.volume(VOLUME).address.group).newest().era;
         // The operator has heard of every fence.
-        let (lifts, machine) = (Some(Index(u64::MAX)), Some(NameHash(at as u64)));
+        let (lifts, machine) =
+            (Some(Index(u64::MAX)), Some(Machine::new("", [at as u8; 16], [192, 0, 2, 1].into())));
         let attached =
             HostAttachment { lifts, machine, ..HostAttachment::new(Site::BOTH[at], serial, era) };
         self.hosts[at].attachment = Some((attached, world.now));

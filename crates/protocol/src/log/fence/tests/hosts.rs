@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::types::fence::{
-    AnswersStep, ClaimKind, GuestId, HostAttachment, Newcomer, Presence, Reach, SeatRequest,
-    SiteRoll,
+    AnswersStep, ClaimKind, GuestId, HostAttachment, Machine, Newcomer, Presence, Reach,
+    SeatRequest, SiteRoll,
 };
 use crate::types::ids::Site;
 
@@ -28,15 +28,15 @@ impl Attached {
         let (serial, era) = (AttachmentEpoch(shard.now().0), shard.log.end().view.era);
         let heard = shard.policy().revoked.last_detachment(NameHash::of(name));
         let status = shard.log.fences().get(&VOLUME).and_then(Fences::status).unwrap_or_default();
-        let (lifts, machine) = (Some(status.last_fence), Some(NameHash(1)));
+        let (lifts, machine) = (Some(status.last_fence), Some(machine(1, 1)));
         let attached =
             HostAttachment { lifts, machine, ..HostAttachment::new(Site::A, serial, era) };
         Attached { name, attached, heard }
     }
 
     /// The same admission, as another machine or registration shows it.
-    fn shown_by(self, machine: u64, registration: u64) -> Attached {
-        let machine = Some(NameHash(machine));
+    fn shown_by(self, machine: Machine, registration: u64) -> Attached {
+        let machine = Some(machine);
         Attached { attached: HostAttachment { machine, registration, ..self.attached }, ..self }
     }
 
@@ -87,6 +87,10 @@ impl Path {
     pub(super) fn read(self, shard: &Shard) -> Result<(), Failure> {
         shard.log.check_read(VOLUME, self.token)
     }
+}
+
+fn machine(id: u8, address: u8) -> Machine {
+    Machine::new("nqn", [id; 16], [192, 0, 2, address].into())
 }
 
 fn refused(reason: Fenced) -> Result<(), Failure> {
@@ -268,13 +272,36 @@ fn an_admission_lifts_only_the_fences_that_it_names() {
 }
 
 #[test]
+fn a_machine_without_an_id_of_its_own_is_known_by_its_address() {
+    let bound = refused(Fenced::Bound);
+    // Each path has a gateway, a host id and an address. The verdict is the last one's.
+    for (paths, verdict) in [
+        (&[(1, 1, 1), (2, 2, 1), (3, 3, 1), (1, 4, 1)][..], Ok(())),
+        (&[(1, 1, 1), (2, 1, 2)], Ok(())),
+        (&[(1, 1, 1), (2, 2, 1), (3, 3, 2)], bound),
+        (&[(1, 1, 1), (2, 1, 1), (3, 2, 1)], bound),
+        (&[(1, 1, 1), (1, 2, 1)], bound),
+        (&[(1, 1, 1), (2, 2, 2)], bound),
+    ] {
+        let mut shard = Shard::new(Access::Auto);
+        let one = Attached::now(&shard, "one");
+        let mut opened = Vec::from_iter(paths.iter().map(|&(gateway, id, address)| {
+            shard.gateway = GatewayId(gateway);
+            one.shown_by(machine(id, address), 0).connect(&mut shard)
+        }));
+        assert_eq!(opened.pop().unwrap().and_then(|it| it.write(&mut shard)), verdict, "{paths:?}");
+        opened.into_iter().for_each(|it| it.unwrap().write(&mut shard).unwrap());
+    }
+}
+
+#[test]
 fn a_grant_serves_one_machine_at_a_time() {
     for access in [Access::Auto, Access::Shared] {
         let mut shard = Shard::new(access);
         let one = Attached::now(&shard, "one");
         let old = one.connect(&mut shard).unwrap();
         old.write(&mut shard).unwrap();
-        assert_eq!(one.shown_by(2, 0).write(&mut shard), refused(Fenced::Bound));
+        assert_eq!(one.shown_by(machine(2, 1), 0).write(&mut shard), refused(Fenced::Bound));
 
         let mut policy = shard.policy();
         policy.end_registrations_before(NameHash::of("one"), 5);
@@ -283,12 +310,12 @@ fn a_grant_serves_one_machine_at_a_time() {
             [old.write(&mut shard), old.read(&shard), one.write(&mut shard)],
             [Err(Failure::Unavailable); 3]
         );
-        let new = one.shown_by(2, 5).connect(&mut shard).unwrap();
+        let new = one.shown_by(machine(2, 1), 5).connect(&mut shard).unwrap();
         new.write(&mut shard).unwrap();
 
         // The first machine has old caches, so no registration brings it back.
-        assert_eq!(one.shown_by(1, 6).write(&mut shard), refused(Fenced::Bound));
-        Attached::now(&shard, "one").shown_by(1, 6).write(&mut shard).unwrap();
+        assert_eq!(one.shown_by(machine(1, 1), 6).write(&mut shard), refused(Fenced::Bound));
+        Attached::now(&shard, "one").shown_by(machine(1, 1), 6).write(&mut shard).unwrap();
         assert_eq!(new.write(&mut shard), Err(Failure::Unavailable));
     }
 }

@@ -12,7 +12,7 @@ use twinsite_api::Name;
 use twinsite_api::sync::RegisteredHost;
 use twinsite_nvme::target::{Connect, Ticket};
 use twinsite_protocol::gateway::Identity;
-use twinsite_protocol::types::fence::{HostAttachment, NameHash};
+use twinsite_protocol::types::fence::{HostAttachment, Machine};
 use twinsite_protocol::types::ids::Lane;
 
 use super::ShardId;
@@ -160,7 +160,7 @@ impl Attendant {
 
     async fn open(&self, id: u32, entitlement: Entitlement) {
         let Connect { host, host_id, .. } = &self.connect;
-        let machine = Some(NameHash::of(&format!("{host} {:032x}", u128::from_be_bytes(*host_id))));
+        let machine = Some(Machine::new(host.as_str(), *host_id, self.caller.peer.ip()));
         let identity = Identity::Host {
             attached: HostAttachment { machine, ..entitlement.attached },
             host_id: self.connect.host_id,
