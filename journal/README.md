@@ -154,7 +154,8 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [a-thousand-nodes](a-thousand-nodes.md): what the witness and the manager need for a large fleet. *Holds.*
 - [quiet-connections](quiet-connections.md): heartbeats only where something depends on them, rounds that keep their rate, and paced redialling. **Partly replaced** by [fewer-wake-ups](fewer-wake-ups.md) and [a-lapse-is-a-fact](a-lapse-is-a-fact.md).
 - [fewer-wake-ups](fewer-wake-ups.md): heartbeats that wake nobody, late acknowledgements among four members, and how far 1,000 nodes get. *Holds.*
-- [a-lapse-is-a-fact](a-lapse-is-a-fact.md): how a gateway knows that it was cut off with its site, however briefly. *Holds.*
+- [a-lapse-is-a-fact](a-lapse-is-a-fact.md): how a gateway knows that it was cut off with its site, however briefly. **Replaced** from version 21 on by [a-split-is-judged-at-the-loss](a-split-is-judged-at-the-loss.md).
+- [a-split-is-judged-at-the-loss](a-split-is-judged-at-the-loss.md): the muster, which clears a shared volume's member only by proof. *Holds.*
 - [rehearsals](rehearsals.md): testing a path with large messages before a failover needs it. *Holds.*
 - [a-heal-on-a-full-machine](a-heal-on-a-full-machine.md): why a heal filled a large fleet's cores; spare recorders, and larger chunks for starved nodes. *Holds.*
 - [idle-wake-ups](idle-wake-ups.md): what an idle node wakes for, and why it still beats ten times a second. **Partly replaced** by [quiet-connections](quiet-connections.md) and [fewer-wake-ups](fewer-wake-ups.md).

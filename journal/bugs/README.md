@@ -11,6 +11,11 @@ A letter and a number name a bug that a search found. The others were found whil
 
 ## Fencing and late writes
 - [L7](L7-closed-connection.md): A closed connection's write lands over a newer, acknowledged one.
+- [R105](R105-loser-writes-on.md): A member that has lost a split writes on.
+- [R106](R106-loser-escapes-its-verdict.md): A loser writes on after a migration, or on its other volumes.
+- [R107](R107-writer-without-a-seat.md): A writer without a seat is never kept out.
+- [G105](G105-winner-fenced-by-its-migration.md): A member that has won a split is fenced by its migration.
+- [G108](G108-host-that-kept-its-path.md): A host that has kept its path is fenced.
 - [L8](L8-same-gateway.md): An exclusive volume fences nobody behind the same gateway.
 - [L9](L9-detached-host-writes-on.md): `volume detach` succeeds, and the host goes on writing.
 - [L10](L10-fenced-client-returns.md): A fenced client takes its volume back, and the rightful writer is fenced.

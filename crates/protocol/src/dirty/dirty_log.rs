@@ -361,6 +361,7 @@ impl DirtyLog {
             | Applied::Refused(_)
             | Applied::Described(_)
             | Applied::RollCall(..)
+            | Applied::Muster(_)
             | Applied::Inquiry(..)
             | Applied::Rescrub(_) => {}
         }

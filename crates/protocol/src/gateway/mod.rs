@@ -244,6 +244,9 @@ impl Gateway {
                 Effect::Local(RouterOutput::RollCall(grant)) => {
                     self.hosts.answer_roll_call(now, grant)
                 }
+                Effect::Local(RouterOutput::Muster(address, loss, was_cut_off)) => {
+                    self.hosts.answer_muster(now, address, loss, was_cut_off)
+                }
                 Effect::Local(RouterOutput::Inquiry(path, since)) => {
                     self.hosts.inquire(now, path, since)
                 }

@@ -6,6 +6,7 @@ pub mod fence;
 pub mod format_12;
 pub mod history;
 mod locks;
+mod musters;
 #[doc(hidden)]
 pub mod rig;
 pub mod rollback;
@@ -105,6 +106,8 @@ pub enum Entry {
     GroupSnapshot(SnapshotMark, Shards),
     /// A gateway of this site has been cut off while the site had no members.
     Cut(Site),
+    /// The members of shared volumes have had their time to answer the loss at this entry.
+    EndMuster(Index),
 }
 
 /// How many of a shard's members a view needs. See `node/replica/omission.rs`.
@@ -188,6 +191,7 @@ impl Entry {
             | Entry::Quorum(_)
             | Entry::Sites(_)
             | Entry::Cut(_)
+            | Entry::EndMuster(_)
             | Entry::Version(_)
             | Entry::Scrubbed(_) => false,
         }
@@ -236,6 +240,8 @@ pub(crate) enum Applied {
     /// These gateways are to be asked whether they still have these grants' clients. A contender for their
     /// seat is to be given the error.
     RollCall(Vec<(GatewayId, Grant)>, Option<Failure>),
+    /// These gateways are to answer for these volumes that they have outlasted the loss of a site.
+    Muster(Vec<(GatewayId, VolumeId)>),
     /// These gateways are to be asked whether a registered host still has these paths. Its write is to be given the error.
     Inquiry(Vec<(GatewayId, Grant)>, Failure),
 }
@@ -317,6 +323,9 @@ pub struct Log {
     rollbacks: Rollbacks,
     #[serde(default, with = "since_20")]
     splits: Splits,
+    #[serde(default, with = "crate::util::since_21")]
+    #[serde(skip_serializing_if = "crate::util::since_21::is_unused")]
+    musters: musters::Musters,
 }
 
 impl Log {
@@ -548,10 +557,6 @@ impl Log {
         Applied::RollCall(calls.collect(), None)
     }
 
-    pub(crate) fn splits(&self) -> &Splits {
-        &self.splits
-    }
-
     /// What the log says of the sites once its tail has been applied.
     pub(crate) fn site_roll(&self) -> Option<SiteRoll> {
         let pending = self.unapplied().rev().find_map(|(_, entry)| match entry {
@@ -732,6 +737,12 @@ impl Log {
                 }
                 verdict => verdict.map_or_else(refused, |it| it.map(Applied::Described)),
             },
+            Entry::Sites(roll) if self.version() >= Version::FACTS => self.muster_for_sites(roll),
+            Entry::Cut(site) if self.version() >= Version::FACTS => self.muster_for_cut(site),
+            Entry::EndMuster(loss) => {
+                self.end_muster(loss);
+                None
+            }
             Entry::Sites(roll) => {
                 let is_lost = self.splits.follow(self.tail.base.index, roll);
                 self.raise_fences();
@@ -837,6 +848,7 @@ impl Log {
         if new && !is_seated {
             return Err(Failure::NotSeated);
         }
+        fences.check_muster()?;
         let (mut inquiries, mut may_cover) = (Vec::new(), true);
         if !new {
             history.verdict(origin).transpose()?;
@@ -871,6 +883,7 @@ impl Log {
             self.last_void = now.index;
         }
         fences.note_write(now.index, &write);
+        fences.note_member(version, &write);
         fences.note_for_resends(now.index, version, &write, parts.as_deref());
         Ok(Some(Applied::Write(view, write, parts)))
     }
@@ -882,7 +895,7 @@ impl Log {
         let version = self.version();
         let fences = Fences::of(&mut self.fences, volume, (version, &self.splits));
         let verdict = self.request_histories.of(origin).once(origin, || {
-            fences.change(now, version, origin.gateway, change)?;
+            fences.change_with_roll(now, version, origin.gateway, change)?;
             let described =
                 Description { size, stamp: fences.stamp(), era: now.era, now: now.index };
             Ok(change.is_described().then_some(described))
@@ -916,6 +929,7 @@ impl Validate for Log {
             version,
             rollbacks,
             splits: _,
+            musters: _,
         } = self;
         version.validate()?;
         snapshots.validate()?;

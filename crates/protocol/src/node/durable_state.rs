@@ -689,6 +689,11 @@ impl DurableReplica {
                 self.roll_calls
                     .extend(calls.into_iter().map(|it| (it.0, GroupMessage::RollCall(it.1))));
             }
+            Applied::Muster(calls) => {
+                let loss = self.log.committed().index;
+                self.roll_calls
+                    .extend(calls.into_iter().map(|it| (it.0, GroupMessage::Muster(it.1, loss))));
+            }
             Applied::Inquiry(calls, why) => {
                 let now = self.log.committed().index;
                 self.verdicts.push((now, Err(why)));

@@ -92,6 +92,9 @@ pub enum Failure {
     Unsettled(Index),
     #[error("the gateway may not reach this volume")]
     OutOfScope,
+    /// A host's write never fails so, because the gateway sends it again.
+    #[error("a site has been lost, and the volume's members have yet to answer")]
+    Mustering,
 }
 
 impl Failure {

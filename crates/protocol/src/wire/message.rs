@@ -178,6 +178,9 @@ pub enum GroupMessage {
 
     /// A gateway shows those of a shard before it says anything else of that, and each new one as it gets it.
     Pass(Box<Pass>),
+
+    /// A member asks a gateway to tell the log that it has outlasted the loss of a site at this entry.
+    Muster(VolumeId, Index),
 }
 
 impl GroupMessage {

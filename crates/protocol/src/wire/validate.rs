@@ -96,6 +96,7 @@ impl GroupMessage {
             | GroupMessage::Reply(..)
             | GroupMessage::Ask(_, _)
             | GroupMessage::RollCall(_)
+            | GroupMessage::Muster(_, _)
             | GroupMessage::Inquiry(_, _)
             | GroupMessage::Active { .. }
             | GroupMessage::TailLimits(..)
@@ -122,6 +123,7 @@ impl Validate for GroupMessage {
             GroupMessage::Watch { site: _, cut_off_in: _ }
             | GroupMessage::Ask(_, _)
             | GroupMessage::RollCall(_)
+            | GroupMessage::Muster(_, _)
             | GroupMessage::Inquiry(_, _)
             | GroupMessage::Answer(_, _)
             | GroupMessage::Snapshot(_, _, _)
@@ -355,6 +357,7 @@ impl Validate for Entry {
             | Entry::Rescrub(_)
             | Entry::Quorum(_)
             | Entry::Cut(_)
+            | Entry::EndMuster(_)
             | Entry::Sites(_) => Ok(()),
         }
     }

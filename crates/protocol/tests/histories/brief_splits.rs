@@ -1,4 +1,4 @@
-//! A member of a shared volume sits idle at site b while that site drops out.
+//! A member of a shared volume sits idle at site b while that site drops out, under the rules of version 20.
 
 use twinsite_protocol::gateway::Command;
 use twinsite_protocol::node::NodeInput;
@@ -59,7 +59,7 @@ impl Member {
 /// The gateways have used the shard, and gone quiet, before the volume becomes shared.
 fn with_idle_members() -> (Cluster, [Member; 2]) {
     let mut cluster = Cluster::in_sync();
-    [A, B].into_iter().for_each(|node| cluster.tell(node, NodeInput::InForce(Version::NEWEST)));
+    [A, B].into_iter().for_each(|node| cluster.tell(node, NodeInput::InForce(Version::TAGGED)));
     Site::BOTH.into_iter().for_each(|site| _ = ask(&mut cluster, site, Command::Describe));
     cluster.run_for(2000);
     let access = FencePolicy::default().access.changed_to(Access::Shared);
@@ -99,7 +99,7 @@ fn an_idle_member_goes_on_while_the_nodes_fail_in_turn() {
         cluster.await_members(&[rest]);
         cluster.run_for(2000);
         cluster.restart(node);
-        cluster.tell(node, NodeInput::InForce(Version::NEWEST));
+        cluster.tell(node, NodeInput::InForce(Version::TAGGED));
         cluster.await_members(&[A, B]);
         cluster.run_for(500);
     }

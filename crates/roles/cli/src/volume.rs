@@ -118,7 +118,7 @@ enum Command {
     },
     /// Let members of a shared volume write again after their site has lost a split.
     ///
-    /// Such a member stays out once another has written. Restart it instead, unless you know that
+    /// Such a member stays out if another has gone on. Restart it instead, unless you know that
     /// its cluster has not taken it for dead: it would send the write that failed again.
     Resume {
         #[arg(value_name = "VOLUME[/SEAT]", value_parser = parse_seat)]

@@ -14,6 +14,7 @@
 //! - `race` sets resyncs against hosts that never stop writing, and counts what is copied.
 //! - `overload` offers more than can be carried, and measures flow control.
 //! - `resends` has hosts send writes again whose replies they have not read.
+//! - `members` takes the members of shared volumes through splits of every length.
 
 mod actors;
 mod agenda;
@@ -23,6 +24,8 @@ mod coverage;
 mod evidence;
 mod faults;
 mod lanes;
+#[cfg(test)]
+mod members;
 #[cfg(test)]
 mod overload;
 #[cfg(test)]

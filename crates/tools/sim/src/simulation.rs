@@ -475,6 +475,11 @@ impl Simulation {
                     Err(Failure::Fenced(Fenced::Promoted | Fenced::Ended)) => {
                         sockets::close(world, evidence, id)
                     }
+                    Err(Failure::Fenced(Fenced::CutOff))
+                        if evidence.connections.guest(id).is_ordinary_process() =>
+                    {
+                        sockets::close(world, evidence, id)
+                    }
                     Err(_) => {}
                 }
             }

@@ -126,13 +126,14 @@ pub fn validate_fence(status: &FenceStatus) -> Validity {
         resumed,
         registrations,
         namespace,
+        resumed_all,
     } = &status.policy;
     validate::counters([
         revoked.bound().0,
         access.epoch.0,
         release.serial,
         presence.serial,
-        resumed.serial,
+        resumed.serial.max(*resumed_all),
     ])?;
     registrations.values().try_for_each(|it| validate::counters([*it]))?;
     require(namespace.is_none_or(|it| it < 1 << 30), "the id of a namespace has no room to rise")?;

@@ -159,6 +159,11 @@ impl Connection {
         }
     }
 
+    /// Whether it has a grant, and is neither a registered host's nor known only to read.
+    pub(super) fn may_be_a_member(&self) -> bool {
+        self.host.is_none() && self.grantee.as_ref().is_some_and(|it| !it.profile().is_reader)
+    }
+
     pub(super) fn is_host_path(&self, GrantId { era, number }: GrantId) -> bool {
         self.host.is_some() && (self.token().era, self.token().path()) == (era, number)
     }
@@ -559,6 +564,7 @@ impl Connection {
     ) {
         let own = (self.link, self.token());
         self.host.iter_mut().for_each(|it| it.end_inquiry(shared, own, check, is_there));
+        self.host.iter_mut().for_each(|it| it.end_muster(shared, own, check, is_there));
         if self.host.as_mut().is_some_and(|it| it.ends_roll_call(check)) && is_there {
             let (token, reach) = (self.token(), self.reach(shared));
             let answer = FenceChange::Present { token, guest: None, reach }.into();

@@ -260,10 +260,14 @@ impl Hosts {
         }
         let connection = &mut self.connections[&id];
         let accepted = greeting.bind(&mut self.shared, connection, description);
+        let is_host = connection.host.is_some();
         match (is_open, has_gone) {
             (_, true) => self.disconnect(now, id, false),
             (true, _) => connection.advance(now, &mut self.shared),
             (false, _) => self.shared.effects.push((id, connection.greet(accepted))),
+        }
+        if is_host && !has_gone {
+            self.join_muster(id);
         }
     }
 

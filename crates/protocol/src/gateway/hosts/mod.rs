@@ -4,6 +4,7 @@
 //! - `connection` takes its requests through admission.
 //! - `grantee` records a process's grant, and takes the seat before the first write.
 //! - `presence` waits for a seat's occupant to leave, and answers for the occupants that are here.
+//! - `musters` shows the log who has outlasted the loss of a site.
 //! - `backlog` sees to it that a write which waits here does not change who wins a seat.
 //! - `registered` gives the writes of a registered host their marks, and `aborts` the old ones to those that have waited.
 //! - `stamps` keeps out the late writes of hosts that have no seat.
@@ -19,6 +20,7 @@ mod connection;
 mod grantee;
 mod greeting;
 mod handshakes;
+mod musters;
 mod paths;
 mod presence;
 mod registered;
@@ -43,7 +45,7 @@ use super::router::{Cover, RouterInput};
 use super::{Tag, VolumeAddress};
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{Authority, FenceChange, FencingToken, Grant, GrantId, WriterStamp};
-use crate::types::ids::{GroupId, ShardIndex, Site};
+use crate::types::ids::{GroupId, ShardIndex, Site, VolumeId};
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
@@ -65,6 +67,7 @@ pub(super) struct Hosts {
     greetings: Map<ConnectionId, Greeting>,
     connections: Map<ConnectionId, Connection>,
     stand_ins: Map<ConnectionId, StandIn>,
+    musters: Map<VolumeId, musters::Muster>,
     shared: Shared,
     /// It is empty between turns, and is kept for its capacity.
     permits: Vec<(ConnectionId, Permit)>,
@@ -84,6 +87,7 @@ impl Hosts {
             greetings,
             connections,
             stand_ins,
+            musters: Map::default(),
             shared: Shared::new(seed, site, admission),
             permits,
         }
@@ -365,6 +369,7 @@ impl Hosts {
     pub(super) fn tick(&mut self, now: Instant) {
         self.shared.running.set_aside_writes_of_silent_hosts(now, &mut self.shared.admission);
         self.shared.admission.tick(now);
+        self.musters.retain(|_, it| now < it.until);
         self.shared.repeat_last_words();
         if std::mem::take(&mut self.shared.may_have_lapsed_paths) {
             self.connections.values_mut().for_each(|it| it.report_lapse(&mut self.shared));

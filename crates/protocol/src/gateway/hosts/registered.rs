@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use super::aborts::Doubts;
 use super::calls::{Call, Question};
+use super::musters;
 use super::repeats::Answers;
 use super::shared::{Link, Shared};
 use crate::gateway::Tag;
 use crate::gateway::interface::{CheckId, Demand, FormerPaths, HostEffect, HostRequest, Proof};
 use crate::gateway::router::Command;
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{AnswersStep, Authority, FenceChange, FencingToken, HostAttachment};
+use crate::types::fence::{
+    AnswersStep, Authority, FenceChange, FencingToken, HostAttachment, MusterAnswer,
+};
 use crate::types::outcome::{Failure, Outcome};
 use crate::types::position::Index;
 use crate::types::time::Instant;
@@ -32,6 +35,9 @@ const WORD_PERIOD: Duration = Duration::from_millis(250);
 /// For how many paths of one socket the gateway answers.
 const PATHS_MAX: usize = 8;
 
+/// With a longer time, its keep-alives may miss the usual muster.
+const PROMPT_KEEP_ALIVE_MAX: Duration = Duration::from_secs(2);
+
 pub(super) struct HostPath {
     pub(super) attached: HostAttachment,
     pub(super) host_id: [u8; 16],
@@ -46,6 +52,9 @@ pub(super) struct HostPath {
     pub(super) last_used: Instant,
     /// The check that is to answer a roll call.
     roll_call: Option<CheckId>,
+    /// The check that is to answer a muster, with the entry of that.
+    muster: Option<(CheckId, Index)>,
+    is_slow: bool,
     answers: Answers,
     pub(super) former: FormerPaths,
     /// The check that is to answer an inquiry, with the entry of that.
@@ -78,6 +87,8 @@ impl HostPath {
             doubts: Doubts::default(),
             last_used,
             roll_call,
+            muster: None,
+            is_slow: keep_alive.is_zero() || keep_alive > PROMPT_KEEP_ALIVE_MAX,
             answers,
             former: FormerPaths::default(),
             inquiry,
@@ -256,6 +267,32 @@ impl HostPath {
         let earlier = self.roll_call.take();
         shared.effects.extend(earlier.map(|it| (link.id, HostEffect::DropCheck(it))));
         self.roll_call = Some(shared.ask_for_check(link, Proof::Fresh));
+    }
+
+    /// Says that the path is open, and asks for the proof that its host still has it.
+    pub(super) fn begin_muster(
+        &mut self,
+        shared: &mut Shared,
+        (link, token): (Link, FencingToken),
+        loss: Index,
+    ) {
+        let open = MusterAnswer::PathOpen { token, is_slow: self.is_slow };
+        musters::answer(shared, link.address, loss, open);
+        let earlier = self.muster.take();
+        shared.effects.extend(earlier.map(|it| (link.id, HostEffect::DropCheck(it.0))));
+        self.muster = Some((shared.ask_for_check(link, Proof::Fresh), loss));
+    }
+
+    pub(super) fn end_muster(
+        &mut self,
+        shared: &mut Shared,
+        (link, token): (Link, FencingToken),
+        check: CheckId,
+        is_there: bool,
+    ) {
+        if let Some((_, loss)) = self.muster.take_if(|it| it.0 == check).filter(|_| is_there) {
+            musters::answer(shared, link.address, loss, MusterAnswer::PathUsed { token });
+        }
     }
 
     pub(super) fn ends_roll_call(&mut self, check: CheckId) -> bool {

@@ -189,6 +189,8 @@ pub enum RouterOutput {
     Committed(Tag, Index),
     /// A member asks whether the client with this grant is still there.
     RollCall(Grant),
+    /// The log asks who has outlasted the loss of a site at this entry. It says whether the gateway has a cut to report.
+    Muster(VolumeAddress, Index, bool),
     /// A member asks whether a registered host still has this path after this entry.
     Inquiry(Grant, Index),
     /// The path to the shard has ended, or begun anew. See `shard/unbroken.rs`.
@@ -363,6 +365,11 @@ impl Router {
             GroupMessage::Repeat => shard.watch(now, &mut self.context, node),
             GroupMessage::Inquiry(path, since) => {
                 return self.context.news.push(RouterOutput::Inquiry(path, since));
+            }
+            GroupMessage::Muster(volume, loss) => {
+                let address = VolumeAddress { group, shard: id.1, volume };
+                let was_cut_off = shard.cut_off_in(now).is_some();
+                return self.context.news.push(RouterOutput::Muster(address, loss, was_cut_off));
             }
             GroupMessage::RollCall(grant) => {
                 return self.context.news.push(RouterOutput::RollCall(grant));

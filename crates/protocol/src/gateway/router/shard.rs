@@ -267,6 +267,8 @@ pub(super) struct Shard {
     last_unvouched: RequestId,
     pending: Table,
     unsent: [Unsent; 2],
+    /// The writes that a muster has turned away. They are sent again at the next tick.
+    deferred: Vec<RequestId>,
     /// No part is overdue or has failed until then, so a backlog costs nothing at a tick.
     next_scan: Instant,
 }
@@ -297,6 +299,7 @@ impl Shard {
             mark: None,
             last_id: RequestId(0),
             last_unvouched: RequestId(0),
+            deferred: Vec::new(),
             pending: Series::default(),
             unsent: Default::default(),
             next_scan: now,
@@ -903,6 +906,7 @@ impl Shard {
                 jobs.note_overtaken(pending.part.tag, now);
                 self.unsent[pending.class()].insert(id);
             }
+            Reply::Failed(Failure::Mustering) => self.deferred.push(id),
             Reply::Failed(failure) => self.fail(now, jobs, id, failure),
             Reply::Retry if sums_of(&pending.part) != pending.sums => {
                 self.fail(now, jobs, id, Failure::Lost)
@@ -964,6 +968,7 @@ impl Shard {
     }
 
     pub(super) fn fail_overdue(&mut self, now: Instant, context: &mut Context, jobs: &mut Jobs) {
+        std::mem::take(&mut self.deferred).into_iter().for_each(|id| self.requeue(id));
         if now < self.next_scan {
             return;
         }

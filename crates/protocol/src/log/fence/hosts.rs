@@ -20,7 +20,7 @@ use crate::types::fence::{
 };
 use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
-use crate::types::position::Index;
+use crate::types::position::{Era, Index};
 use crate::types::validate::{Validate, Validity, at_most};
 use crate::types::version::Version;
 use crate::util::since_21;
@@ -70,6 +70,10 @@ impl Table {
 
     pub(super) fn calls_for(&self, name: NameHash) -> impl Iterator<Item = (GatewayId, GrantId)> {
         self.host(Some(name)).into_iter().flat_map(Host::calls)
+    }
+
+    pub(super) fn host_names(&self, era: Era) -> impl Iterator<Item = NameHash> {
+        self.hosts.iter().filter(move |it| it.grant.era == era).map(|it| it.name)
     }
 
     /// The gateways at which a host has had paths.
@@ -150,7 +154,9 @@ impl Fences {
 
     /// Whether it could write at once, so that a new admission has nothing to renew.
     fn can_write(&self, &Host { name, grant: GrantId { number, .. }, floor, .. }: &Host) -> bool {
+        let is_absent = |it: &Table| it.get(self.seat_of_host(name)).absent_with.is_some();
         number >= self.ended.max(floor)
+            && !self.table.as_deref().is_some_and(is_absent)
             && self.seats().is_held_by(self.seat_of_host(name), number, number) == Ok(true)
     }
 

@@ -7,7 +7,7 @@
 //! - A detachment, a rollback and a new era end a token altogether.
 //! - The `table` has each `seat`, with an `occupant` for each grant. `owners` says who gets one.
 //! - `hosts` has the registered hosts, `marks` the rule for their paths, and `reservations` what they reserve.
-//! - `splits` keeps out a shared volume's members that were cut off.
+//! - `members` keeps out a shared volume's writers that were cut off, by its `roll`. `splits` does so at version 20.
 //! - `format_19` has the rules for seats until the log is raised to version 20.
 //! - `stamp` and `resends` guard the writers that no seat keeps apart.
 //! - `backlogs` lets a newcomer wait for the writes that gateways hold back.
@@ -20,12 +20,14 @@ mod hosts;
 mod lives;
 mod machines;
 mod marks;
+mod members;
 #[cfg(test)]
 mod model;
 mod occupant;
 mod owners;
 mod resends;
 mod reservations;
+mod roll;
 mod seat;
 mod splits;
 mod stamp;
@@ -274,6 +276,9 @@ impl Fences {
         if let Some(table) = self.table.as_mut().filter(|_| is_resumed) {
             table.resume(now, &self.policy.resumed.grants);
         }
+        if self.policy.resumed_all != before.resumed_all {
+            self.table.iter_mut().for_each(|it| it.resume_all());
+        }
         if self.policy.release != before.release
             || self.policy.access != before.access
             || is_resumed
@@ -336,6 +341,7 @@ impl Fences {
         token: FencingToken,
     ) -> Result<bool, Failure> {
         let access = self.check_access(now, token).and_then(|()| self.check_floor_of_host(token));
+        let standing = self.check_member(gateway, token);
         let token = self.for_seats(token).map_err(|it| access.err().unwrap_or(it))?;
         let verdict = access.and_then(|()| match token.authority {
             Authority::Anonymous { since, is_certified } => {
@@ -354,6 +360,7 @@ impl Fences {
                 Ok(self.seats().is_held_by(seat, grant, path)?)
             }
         });
+        let verdict = verdict.and_then(|is_seated| Ok(standing? && is_seated));
         verdict.inspect_err(|failure| self.note_refusal(gateway, token, *failure))
     }
 
@@ -487,6 +494,7 @@ impl Fences {
             FenceChange::Backlog { token, step } => self.step_backlog(now, gateway, token, step),
             FenceChange::Replies { token, step } => self.step_replies(now, version, token, step),
             FenceChange::Answers { token, ref step } => self.step_answers(now, token, step),
+            FenceChange::Muster { loss, answer } => self.take_answer(now, gateway, loss, answer),
             FenceChange::Connect { ref applicant, attached } => {
                 self.connect_host((now, version), gateway, applicant, attached)
             }

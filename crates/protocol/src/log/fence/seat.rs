@@ -6,10 +6,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::occupant::{Errand, Occupant};
+use super::roll::MemberId;
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{Ending, Fenced, GuestId, Memory, Newcomer, SeatStatus};
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
+use crate::util::since_21;
 
 pub(super) const LINE_MAX: usize = 8;
 
@@ -36,6 +38,9 @@ pub(super) struct Seat {
     pub(super) holder: Option<Occupant>,
     /// The oldest comes first. A guest that has migrated stays here until its first write.
     pub(super) line: Vec<Occupant>,
+    /// Where its memory ran when a site was lost, until that member has been cleared or is out.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub(super) absent_with: Option<MemberId>,
 }
 
 /// How far a contender has got with waiting for those ahead of it.
@@ -183,6 +188,7 @@ impl Seat {
         self.fence_older_than(holder.number());
         self.line.retain(|it| it.number() != holder.number());
         self.holder = Some(Occupant { errand: Errand::Seated, ..holder });
+        self.absent_with = None;
     }
 
     pub(super) fn fence_older_than(&mut self, grant: Index) {

@@ -1,6 +1,6 @@
-//! Keeps a shared volume's member out once it has lost a split, and another member has written.
+//! The rules of version 20 for a shared volume's member that has lost a split. They judge only the losses of that time.
 //!
-//! That one may have taken it for dead, and recovered its journal. The log knows when each site dropped out.
+//! It stays out once another member has written. The log knows when each site dropped out.
 //! Only the member's gateway knows whether it kept a serving path all the same, and says so in its [`Reach`].
 //! A site that has no members cannot drop out, so the nodes log each cut of its gateways instead.
 
@@ -34,6 +34,13 @@ impl Splits {
             }
         }
         self.lost.contains(&now)
+    }
+
+    /// Returns the sites that have been lost, and leaves it to a muster to judge that.
+    pub(crate) fn take_roll(&mut self, roll: SiteRoll) -> Vec<Site> {
+        let before = self.roll.replace(roll).unwrap_or(roll).unclean_exits;
+        let is_lost = |it: &Site| roll.unclean_exits[it.index()] != before[it.index()];
+        Site::BOTH.into_iter().filter(is_lost).collect()
     }
 
     /// A gateway of `site` has been cut off, at some time before `now`.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::hosts::Host;
 use super::occupant::Occupant;
 use super::reservations::PersistentReservations;
+use super::roll::Roll;
 use super::seat::{LINE_MAX, LastWrite, Seat};
 use super::splits::Splits;
 use crate::mutants::{self, Mutant};
@@ -16,6 +17,7 @@ use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, seat_name};
 use crate::types::version::Version;
+use crate::util::since_21;
 
 /// What the rest of a volume's fences need of its seats, by the rules of any version.
 pub(super) trait SeatRules {
@@ -73,10 +75,12 @@ pub(super) struct Table {
     /// The seat of the guest that has kept the volume since it ceased to be shared, and the newest grant of that
     /// guest or its destinations. Their requests still name this seat.
     pub(super) heirloom: Option<(SeatId, Index)>,
-    /// A copy of the log's.
+    /// A copy of the log's. It has the losses from before version 21.
     pub(super) splits: Splits,
     pub(super) hosts: Vec<Host>,
     pub(super) reservations: PersistentReservations,
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub(super) roll: Roll,
 }
 
 impl Table {
@@ -186,9 +190,12 @@ impl Table {
 
     /// The operator lets these members write again, whatever splits they have lost so far.
     pub(super) fn resume(&mut self, now: Index, grants: &[GrantId]) {
-        let members = self.all_mut().flat_map(Seat::occupants_mut);
-        for member in members.filter(|it| grants.contains(&it.tenant.grant)) {
-            (member.tenant.is_cut_off, member.cleared) = (false, now);
+        let is_named = |it: &Occupant| grants.contains(&it.tenant.grant);
+        for seat in self.all_mut().filter(|it| it.occupants().any(is_named)) {
+            seat.absent_with = None;
+            for member in seat.occupants_mut().filter(|it| is_named(it)) {
+                (member.tenant.is_cut_off, member.cleared) = (false, now);
+            }
         }
     }
 
@@ -304,9 +311,9 @@ impl SeatRules for Table {
     }
 
     fn note_new_era(&mut self) {
-        self.unlisted.given_up = None;
+        (self.unlisted.given_up, self.roll) = Default::default();
         for seat in self.all_mut() {
-            seat.given_up = None;
+            (seat.given_up, seat.absent_with) = (None, None);
             seat.line.clear();
             seat.holder.iter_mut().for_each(|holder| holder.tenant.is_connected = false);
         }
@@ -317,6 +324,7 @@ impl Validate for Table {
     fn validate(&self) -> Validity {
         at_most(self.named.len().max(self.hosts.len()), SEATS_MAX)?;
         self.hosts.iter().try_for_each(Host::validate).and(self.reservations.validate())?;
+        self.roll.validate()?;
         self.all().chain([&self.unlisted]).try_for_each(|seat| {
             seat_name(&seat.name).and(at_most(seat.line.len(), LINE_MAX))?;
             seat.occupants()

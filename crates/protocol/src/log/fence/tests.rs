@@ -2,6 +2,7 @@
 
 mod detachments;
 mod hosts;
+mod musters;
 mod owners;
 mod paths;
 mod process;
@@ -79,8 +80,12 @@ impl Shard {
     }
 
     pub(super) fn new(access: Access) -> Shard {
+        Shard::of_version(VERSION.get(), access)
+    }
+
+    pub(super) fn of_version(version: Version, access: Access) -> Shard {
         let mut shard = Shard::without_fences();
-        shard.commit(Entry::Version(VERSION.get())).unwrap();
+        shard.commit(Entry::Version(version)).unwrap();
         shard.set_access(access);
         shard
     }

@@ -24,7 +24,8 @@ impl UnloggedCuts {
     /// Says whether the log must hear of it.
     pub(super) fn note(&mut self, cx: &Cx, site: Site) -> bool {
         let log = &cx.durable.log;
-        let matters = cx.membership().is_some() && log.fences().values().any(Fences::has_members);
+        let has_members = |it: &Fences| it.has_members() || it.has_roll();
+        let matters = cx.membership().is_some() && log.fences().values().any(has_members);
         if matters {
             self.0[site.index()] = Some(Cut { noticed: log.end().index, ask_at: cx.now });
         }
@@ -44,7 +45,7 @@ impl UnloggedCuts {
         let mut has_ended = false;
         for site in Site::BOTH {
             let Some(cut) = &mut self.0[site.index()] else { continue };
-            if cx.durable.log.splits().covers_cut(site, cut.noticed) {
+            if cx.durable.log.covers_cut(site, cut.noticed) {
                 (self.0[site.index()], has_ended) = (None, true);
                 continue;
             }

@@ -8,6 +8,7 @@
 mod access;
 mod cuts;
 mod laps;
+mod muster;
 mod omission;
 mod opening;
 mod peer_status;
@@ -141,6 +142,7 @@ pub(super) struct Replica {
     /// An absent site whose hosts have been cut off from this copy, and in which absence.
     shut_out: Option<(Site, Absence)>,
     unlogged_cuts: cuts::UnloggedCuts,
+    muster: muster::MusterTimer,
     /// When acknowledgements were due as it became steady. Only debug assertions keep and use that.
     acks_due_at_settling: Option<Instant>,
     /// Whether the node is shutting down, and it is this copy's turn to say so.
@@ -194,6 +196,7 @@ impl Replica {
             isolated_since: None,
             shut_out: None,
             unlogged_cuts: Default::default(),
+            muster: Default::default(),
             acks_due_at_settling: None,
             shutting_down,
             routes: [Route::Soon; 2],
@@ -398,6 +401,7 @@ impl Replica {
             view.lead_snapshot(cx);
         }
         self.needs_reconcile |= self.unlogged_cuts.advance(cx, view, may_serve);
+        self.muster.advance(cx, view, may_serve);
         view.verify(cx, may_serve, self.laps.is_running());
     }
 

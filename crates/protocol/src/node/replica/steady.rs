@@ -166,6 +166,7 @@ impl Replica {
             && self.joiner.is_idle()
             && self.laps.is_idle()
             && self.unlogged_cuts.is_idle()
+            && cx.durable.log.open_muster().is_none()
             && self.recording.is_idle()
     }
 

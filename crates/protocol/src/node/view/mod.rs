@@ -473,6 +473,9 @@ impl OpenView {
         cx: &mut Cx,
         comparison: Option<(Index, VolumeId, Option<VolumeId>, u64)>,
     ) {
+        if cx.durable.log.open_muster().is_some() {
+            cx.wake_at(cx.now);
+        }
         for (gateway, call) in std::mem::take(&mut cx.durable.roll_calls) {
             for lane in
                 cx.shared.clients.watching(cx.group).filter(|it| it.process() == gateway.process())
@@ -504,6 +507,13 @@ impl OpenView {
             true if cx.durable.log.version() < Version::TAGGED => {}
             true => _ = self.append(cx, Entry::Cut(site)),
             false => self.send(cx, self.sequencer, ViewMessage::Cut(site)),
+        }
+    }
+
+    /// As the sequencer, ends the wait for the answers to the entry `loss`.
+    pub(super) fn log_end_of_muster(&mut self, cx: &mut Cx, loss: Index) {
+        if self.sequencer == cx.shared.id {
+            self.append(cx, Entry::EndMuster(loss));
         }
     }
 

@@ -15,6 +15,12 @@ use crate::types::validate::{Validate, Validity, at_most, host_name, seat_name};
 /// How long a contender for a seat waits for those ahead of it to leave.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
+/// How long a shared volume's writes wait for the members of a site that has been lost.
+pub const MUSTER: Duration = Duration::from_millis(1500);
+
+/// The same for a registered host that has a path open, and whose keep-alives are too rare for [`MUSTER`].
+pub const SLOW_MUSTER: Duration = Duration::from_secs(3);
+
 /// How long an anonymous writer must have written nothing before a process may take the volume.
 pub const QUIET: Duration = Duration::from_secs(1);
 
@@ -106,6 +112,19 @@ pub enum FenceChange {
     Reserve { token: FencingToken, host_id: [u8; 16], change: ReservationChange },
     /// Says which of a registered host's writes it may still send again. It is answered with a description.
     Answers { token: FencingToken, step: AnswersStep },
+    /// Answers the call that the entry `loss` has made.
+    Muster { loss: Index, answer: MusterAnswer },
+}
+
+/// See `gateway/hosts/musters.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MusterAnswer {
+    /// The gateway has kept its path. It `has_clients` if one with a grant may write the volume there.
+    Gateway { site: Site, has_clients: bool },
+    /// A registered host has this path open. It `is_slow` if that may stay quiet for all of [`MUSTER`].
+    PathOpen { token: FencingToken, is_slow: bool },
+    /// The host has used it since the call.
+    PathUsed { token: FencingToken },
 }
 
 /// See `gateway/hosts/repeats/answers.rs`. Writes are named by their serials on the token's path.
@@ -179,7 +198,7 @@ pub struct Newcomer {
     pub is_inherited: bool,
 }
 
-/// Whether a client has had a serving path to its shard.
+/// A client's site, and for the losses from before version 21, whether it has had a serving path to its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     pub site: Site,
@@ -243,6 +262,7 @@ impl FenceChange {
             FenceChange::Take { .. }
             | FenceChange::Occupy { .. }
             | FenceChange::Present { .. }
+            | FenceChange::Muster { .. }
             | FenceChange::Reserve { .. }
             | FenceChange::EndHandovers { .. }
             | FenceChange::Leave { .. }

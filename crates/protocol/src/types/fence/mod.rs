@@ -19,8 +19,8 @@ mod status;
 use serde::{Deserialize, Serialize};
 
 pub use self::change::{
-    AnswersStep, Applicant, BacklogStep, FenceChange, Newcomer, PATIENCE, QUIET, Reach,
-    RepliesStep, SeatRequest, SiteRoll, WITHHELD_MAX,
+    AnswersStep, Applicant, BacklogStep, FenceChange, MUSTER, MusterAnswer, Newcomer, PATIENCE,
+    QUIET, Reach, RepliesStep, SLOW_MUSTER, SeatRequest, SiteRoll, WITHHELD_MAX,
 };
 pub use self::format_19::{Source, Taker};
 pub(crate) use self::grant::KEPT_WRITES_MAX;
@@ -181,8 +181,9 @@ impl Fenced {
                  that nothing has written it since the save"
             }
             Fenced::CutOff => {
-                "this member's site lost a split, and another member has written the volume since; restart \
-                 it, or run `twinsite volume resume` if its cluster has not taken it for dead"
+                "this member's site lost a split, and another member has gone on without it; restart it, and \
+                 for an NVMe host then run `twinsite volume attach`, or run `twinsite volume resume` if its \
+                 cluster has not taken it for dead"
             }
             Fenced::Reserved => "a host's persistent reservation keeps this client out",
             Fenced::NoSeats => "only a shared volume has seats",

@@ -337,6 +337,9 @@ pub struct FencePolicy {
     /// The volume's id for NVMe/TCP. It is set once.
     #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
     pub namespace: Option<u32>,
+    /// The serial of the last of those that was for the whole volume, and so also for its writers without a seat.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub resumed_all: u64,
 }
 
 /// Orders the lists of fenced clients that 0.3 has left. A later one lacks those that have gone since.
@@ -380,6 +383,7 @@ impl FencePolicy {
             self.end_registrations_before(*host, *revision);
         }
         self.namespace = self.namespace.or(other.namespace);
+        self.resumed_all = self.resumed_all.max(other.resumed_all);
         let order =
             other.release.cmp(&self.release).then(other.barred_as_of.cmp(&self.barred_as_of));
         if order.is_gt() {
@@ -418,6 +422,7 @@ impl Validate for FencePolicy {
             resumed,
             registrations,
             namespace,
+            resumed_all: _,
         } = self;
         at_most(registrations.len(), FENCE_ITEMS_MAX)?;
         require(

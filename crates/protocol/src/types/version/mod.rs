@@ -95,6 +95,10 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::FACTS, "Figure", "UpTo"),
     (Version::FACTS, "Figure", "Replaced"),
     (Version::FACTS, "Figure", "Doubtful"),
+    (Version::FACTS, "Entry", "EndMuster"),
+    (Version::FACTS, "FenceChange", "Muster"),
+    (Version::FACTS, "GroupMessage", "Muster"),
+    (Version::FACTS, "Failure", "Mustering"),
 ];
 
 /// What to tell an operator who tries to run this build beside one from before [`Version::OLDEST`].

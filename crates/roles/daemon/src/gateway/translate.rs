@@ -83,7 +83,7 @@ pub(super) fn reason(failure: Failure) -> &'static str {
             "this write may have been applied before its connection broke, and another writer has \
              overwritten it since"
         }
-        Failure::Late(_) | Failure::Unsettled(_) | Failure::Bounced => {
+        Failure::Late(_) | Failure::Unsettled(_) | Failure::Mustering | Failure::Bounced => {
             "the host must send this again"
         }
         Failure::OutOfScope => {

@@ -67,6 +67,7 @@ impl From<OldPolicy> for FencePolicy {
             registrations: Default::default(),
             namespace: None,
             resumed: Default::default(),
+            resumed_all: 0,
             revoked,
             access: AccessSetting { epoch, access },
             has_detached_host: false,

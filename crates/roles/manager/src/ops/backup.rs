@@ -357,9 +357,10 @@ fn fence_counters(volume: &Volume) -> impl Iterator<Item = u64> {
         resumed,
         registrations,
         namespace: _,
+        resumed_all,
     } = &volume.fence;
     let attachments = volume.hosts.values().map(|epoch| epoch.0);
-    [revoked.bound().0, access.epoch.0, release.serial.max(resumed.serial)]
+    [revoked.bound().0, access.epoch.0, release.serial.max(resumed.serial), *resumed_all]
         .into_iter()
         .chain(attachments)
         .chain(registrations.values().copied())

@@ -159,6 +159,9 @@ pub(crate) async fn resume(
         let grants = grants_in(state, volume, seat.as_ref(), &[])?;
         let serial = volume.fence.resumed.serial.saturating_add(1);
         (volume.fence.resumed, volume.fence_pending) = (Release { serial, grants }, true);
+        if seat.is_none() && state.versions.require(Version::FACTS, "`volume resume`").is_ok() {
+            volume.fence.resumed_all = serial;
+        }
         Ok(())
     };
     commit(&manager, only(&name), resume, event).await?;

@@ -12,6 +12,7 @@ use crate::agenda::NEVER;
 use crate::check::{p10_fences, p11_rollbacks};
 use crate::coverage::Mark;
 use crate::evidence::{Connection, Evidence, Guest};
+use crate::scenario::Weather;
 use crate::trace::trace;
 use crate::world::{Input, World};
 
@@ -54,8 +55,14 @@ pub(super) fn connect_ordinary(
     evidence: &mut Evidence,
     place: (GatewayId, VolumeId),
 ) -> ConnectionId {
-    // Only a host that comes by TCP can leave unnoticed.
-    let identity = match evidence.scenario.failovers || world.rng.chance(0.5) {
+    // Only a host that comes by TCP can leave unnoticed. And only such a one is no member, which a split
+    // would keep out or wait for. `members` has the stalls and errors of those.
+    let has_demands = match &evidence.scenario.weather {
+        Weather::Clean(_) | Weather::Benign(_) => true,
+        Weather::Scripted(script) => !script.demands.is_empty(),
+        Weather::Stormy { .. } => false,
+    };
+    let identity = match evidence.scenario.failovers || world.rng.chance(0.5) || has_demands {
         true => Identity::Anonymous,
         false => Identity::NewProcess {
             seat: None,
@@ -94,11 +101,13 @@ pub(crate) fn close(world: &mut World, evidence: &mut Evidence, id: ConnectionId
     }
 }
 
-/// Closes what a promotion or a rollback has ended, as an operator does who restarts the guests.
+/// Closes what a promotion, a rollback or a split has ended, as an operator does who restarts the guests.
 pub(crate) fn close_outdated(world: &mut World, evidence: &mut Evidence) {
     let all = evidence.connections.in_use().map(|it| it.id);
     for id in Vec::from_iter(all.filter(|id| {
-        p10_fences::may_be_outdated(evidence, *id) || p11_rollbacks::may_have_ended(evidence, *id)
+        p10_fences::may_be_outdated(evidence, *id)
+            || p10_fences::may_be_cut_off(evidence, *id)
+            || p11_rollbacks::may_have_ended(evidence, *id)
     })) {
         close(world, evidence, id);
     }

@@ -332,6 +332,18 @@ fn has_been_lost(evidence: &Evidence, group: GroupId, site: Site) -> bool {
     evidence.membership(group).newest().losses[site.index()] > 0
 }
 
+/// A site that the group was born without has had no loss, and can yet be cut off.
+fn has_split(evidence: &Evidence, group: GroupId, site: Site) -> bool {
+    has_been_lost(evidence, group, site) || evidence.cuts.logged.contains(&(group, site))
+}
+
+/// Whether it is an ordinary client with a grant, whose site has lost a split.
+pub(crate) fn may_be_cut_off(evidence: &Evidence, id: ConnectionId) -> bool {
+    let guest = evidence.connections.guest(id);
+    let group = evidence.history.volume(guest.volume).address.group;
+    guest.is_ordinary_process() && has_split(evidence, group, guest.site())
+}
+
 /// A cut in the log keeps a site's hosts out of their shared volumes, so it must have happened.
 pub(crate) fn on_logged_cut(evidence: &mut Evidence, group: GroupId, site: Site) -> Verdict {
     let is_real =
@@ -354,11 +366,26 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
                 || guest.granted_late.is_some() && !guest.was_vouched_after(it))
     };
     let (group, site) = (request.address.group, guest.site());
-    // A site that the group was born without has had no loss, and can yet be cut off.
-    let has_split =
-        has_been_lost(evidence, group, site) || evidence.cuts.logged.contains(&(group, site));
     let possible = match fenced {
-        Fenced::CutOff if guest.registered().is_some() => has_split,
+        Fenced::CutOff if guest.registered().is_some() => has_split(evidence, group, site),
+        Fenced::CutOff if !guest.is_anonymous() && (request.is_write() || guest.has_claimed()) => {
+            let may_inherit = is_contested && connections.seat.is_some() && !guest.seizes;
+            // A gateway may not see the end of a claimed name's connection.
+            let has_company =
+                connections.all.iter().filter(|it| it.guest != connection.guest).any(|it| {
+                    let other = connections.guest(it.id);
+                    other.volume == guest.volume
+                        && !other.is_anonymous()
+                        && (other.has_claimed() || it.ended > guest.started)
+                });
+            // The log cannot date a cut of a site that has no copy.
+            let is_undated = evidence.cuts.logged.contains(&(group, site));
+            (has_split(evidence, group, site)
+                || may_inherit && has_split(evidence, group, site.other()))
+                && (has_company
+                    || rival_writes()
+                        .any(|it| is_undated || !it.acknowledged_before(guest.started)))
+        }
         Fenced::Detached => {
             guest.attachment.epoch().is_some_and(|it| connections.revoked.contains(it))
         }
@@ -400,12 +427,8 @@ pub(crate) fn on_refusal(evidence: &Evidence, request: &Request, fenced: Fenced)
                     && (other.has_claimed() || it.ended > first_write(evidence, request))
             })
         }
-        Fenced::CutOff => {
-            connections.seat.is_some()
-                && rival_writes().any(|it| !it.acknowledged_before(guest.started))
-                && has_split
-        }
         Fenced::Bound
+        | Fenced::CutOff
         | Fenced::NeedsCertificate
         | Fenced::NoSeats
         | Fenced::Stale

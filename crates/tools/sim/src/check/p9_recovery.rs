@@ -143,6 +143,7 @@ pub(crate) fn on_failure(evidence: &Evidence, request: &Request, failure: Failur
         Failure::Held
         | Failure::Late(_)
         | Failure::Unsettled(_)
+        | Failure::Mustering
         | Failure::OutOfScope
         | Failure::SiteHeld
         | Failure::BadReservation

@@ -181,6 +181,12 @@ impl Connections {
 }
 
 impl Guest {
+    pub(crate) fn is_ordinary_process(&self) -> bool {
+        let is_process =
+            matches!(self.identity, Identity::NewProcess { .. } | Identity::Process { .. });
+        is_process && self.attachment.epoch().is_none()
+    }
+
     pub(crate) fn is_anonymous(&self) -> bool {
         self.identity == Identity::Anonymous
     }

@@ -1,4 +1,4 @@
-//! A shared volume's member that has lost a split stays out once another has written.
+//! A shared volume's member that has lost a split stays out if another has gone on.
 
 use super::*;
 
@@ -52,13 +52,33 @@ fn an_idle_member_stays_out_too_until_it_is_restarted() {
 }
 
 #[test]
-fn a_member_goes_on_if_nobody_else_has_written_or_it_has_kept_a_serving_path() {
-    let (lab, [(_a, mut survivor), (_b, mut loser)]) = cluster(Way::Process);
+fn a_writer_without_a_seat_stays_out_until_the_whole_volume_is_resumed() {
+    let lab = lab_with("shared");
+    lab.wait_in_sync();
+    let hosts = ["a", "b"].map(|site| Host::start(&lab, Way::Process, site, "v"));
+    let [mut survivor, mut loser] = hosts.each_ref().map(Host::connect);
+    assert_eq!([write(&mut survivor, 0), write(&mut loser, 1)], [Ok(()), Ok(())]);
+    lab.split(&[("g", "a")]);
+    write(&mut survivor, 2).unwrap();
+    heal(&lab, &mut loser);
+    assert_eq!(write(&mut loser, 3), REFUSED);
+    expect_block(&mut survivor, 2);
+
+    lab.admin("volume resume v --yes").succeeds();
+    write(&mut loser, 4).unwrap();
+}
+
+#[test]
+fn a_member_goes_on_if_it_was_alone_or_has_kept_a_serving_path() {
+    let (lab, [(a, survivor), (_b, mut loser)]) = cluster(Way::Process);
+    disconnect(survivor);
+    eventually("it has left", || volume(&lab)["holders"][0]["connected"] == false);
     lab.split(&[("g", "a")]);
     assert_eq!(write(&mut loser, 1), REFUSED);
     heal(&lab, &mut loser);
     write(&mut loser, 1).unwrap();
 
+    let mut survivor = a.connect();
     control(&lab, &["kill b-node-0"]);
     write(&mut survivor, 2).unwrap();
     write(&mut loser, 3).unwrap();

@@ -128,6 +128,10 @@ impl Fixture {
                     .for_each(|(_, grant)| self.hosts.answer_roll_call(self.now, grant));
                 failure.map_or(Ok(Outcome::Written), Err)
             }
+            Some(Applied::Muster(_)) => {
+                self.hosts.answer_muster(self.now, ADDRESS, self.log.committed().index, false);
+                Ok(Outcome::Written)
+            }
             Some(Applied::Described(description)) => Ok(Outcome::Described(description)),
             _ => Ok(Outcome::Written),
         }

@@ -139,9 +139,9 @@ fn a_destination_that_reads_a_header_early_follows_its_source() {
 }
 
 #[test]
-fn a_member_outlasts_the_loss_of_its_site_only_if_its_path_has_not_lapsed() {
+fn at_version_20_a_member_outlasts_the_loss_of_its_site_only_if_its_path_has_not_lapsed() {
     for has_lapsed in [false, true] {
-        let mut fixture = Fixture::new(Access::Shared);
+        let mut fixture = Fixture::of_version(Version::TAGGED, Access::Shared);
         let roll = |exits| Entry::Sites(SiteRoll { unclean_exits: [exits, 0] });
         fixture.apply(roll(0)).unwrap();
         let (seat, role, profile) = (Some("one".to_owned()), Role::Plain, Profile::PLAIN);

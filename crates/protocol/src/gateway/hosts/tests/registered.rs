@@ -3,6 +3,7 @@
 use super::grants::{DONE, refused};
 use super::*;
 use crate::types::fence::ReservationChange::{self, *};
+use crate::types::fence::SLOW_MUSTER;
 use crate::types::fence::{Fenced, HostAttachment, PATIENCE, QUIET, ReservationKind, SiteRoll};
 
 const BOUNCED: Option<Result<(), Failure>> = Some(Err(Failure::Bounced));
@@ -119,13 +120,18 @@ fn a_gateway_that_renews_the_marks_of_waiting_writes_is_caught() {
 
 #[test]
 fn an_idle_host_answers_a_roll_call_only_by_what_it_sends_afterwards() {
-    for is_heard in [false, true] {
-        let mut fixture = Fixture::new(Access::Shared);
+    let versions = [Version::TAGGED, Version::FACTS];
+    for (version, is_heard) in versions.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut fixture = Fixture::of_version(version, Access::Shared);
         let roll = |exits| Entry::Sites(SiteRoll { unclean_exits: [0, exits] });
         fixture.apply(roll(0)).unwrap();
         let far = fixture.open_path(1, Site::B);
         fixture.apply(roll(1)).unwrap();
         fixture.settle();
+        if let Some(loss) = fixture.log.open_muster() {
+            fixture.apply(Entry::EndMuster(loss)).unwrap();
+            fixture.wait(SLOW_MUSTER);
+        }
         let other = fixture.open_path(2, Site::A);
         assert_eq!(fixture.put(other), DONE);
         let new = fixture.open_path(1, Site::B);

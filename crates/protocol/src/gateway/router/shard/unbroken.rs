@@ -1,4 +1,4 @@
-//! Tells when a gateway's path to a shard has **lapsed**, which keeps a shared volume's members out after a split.
+//! Tells when a gateway's path to a shard has **lapsed**, which keeps a shared volume's members out at version 20.
 //!
 //! A route that is about to open proves nothing, since its replica may be cut off together with the gateway. What
 //! counts is how the gateway learns that its site has dropped out: over a route that it has had all along, or over one

@@ -29,7 +29,16 @@ impl From<Seat> for seat::Seat {
         let holder = holder.or(source).map(|it| it.convert(Errand::Seated));
         let line = presumed.into_iter().chain(heir).collect();
         let given_up = Some(floor).filter(|it| it.0 > 0);
-        seat::Seat { name, floor, last_write, given_up, unmarked_save: None, holder, line }
+        seat::Seat {
+            name,
+            floor,
+            last_write,
+            given_up,
+            unmarked_save: None,
+            holder,
+            line,
+            absent_with: None,
+        }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::types::fence::{
-    AnswersStep, ClaimKind, GuestId, HostAttachment, Machine, Newcomer, Presence, Reach,
-    SeatRequest, SiteRoll,
+    AnswersStep, ClaimKind, GuestId, HostAttachment, MUSTER, Machine, MusterAnswer, Newcomer,
+    Presence, Reach, SLOW_MUSTER, SeatRequest, SiteRoll,
 };
 use crate::types::ids::Site;
 
@@ -186,9 +186,43 @@ fn no_host_comes_back_by_itself_after_a_promotion_or_a_rollback() {
 }
 
 #[test]
-fn a_member_outlasts_its_sites_loss_only_by_a_path_that_it_has_kept() {
+fn a_member_outlasts_a_muster_only_by_a_path_that_was_open_during_it() {
+    for (is_open, is_used) in [(false, true), (true, false), (true, true)] {
+        let mut shard = Shard::shared_by_two_sites();
+        let one = Attached::now(&shard, "one");
+        let token = one.connect(&mut shard).unwrap().token;
+        let loss = shard.lose(Site::A);
+        if is_open {
+            let answer = MusterAnswer::PathOpen { token, is_slow: true };
+            shard.change(FenceChange::Muster { loss, answer }).unwrap();
+        }
+        assert_eq!(shard.log.length_of_muster(), if is_open { SLOW_MUSTER } else { MUSTER });
+        shard.end_muster();
+        Path::first(&mut shard, "two").write(&mut shard).unwrap();
+        let new = one.connect(&mut shard).unwrap();
+        let answer = MusterAnswer::PathUsed { token: if is_used { token } else { new.token } };
+        shard.change(FenceChange::Muster { loss, answer }).unwrap();
+        let expected = if is_open && is_used { Ok(()) } else { refused(Fenced::CutOff) };
+        assert_eq!(new.write(&mut shard), expected);
+        Path::first(&mut shard, "one").write(&mut shard).unwrap();
+    }
+}
+
+#[test]
+fn one_attachment_lets_a_host_in_whose_open_path_was_never_heard_from() {
+    let mut shard = Shard::shared_by_two_sites();
+    let token = Path::first(&mut shard, "one").token;
+    let (loss, answer) = (shard.lose(Site::A), MusterAnswer::PathOpen { token, is_slow: false });
+    shard.change(FenceChange::Muster { loss, answer }).unwrap();
+    shard.end_muster();
+    Path::first(&mut shard, "two").write(&mut shard).unwrap();
+    assert_eq!(Path::first(&mut shard, "one").write(&mut shard), Ok(()));
+}
+
+#[test]
+fn at_version_20_a_member_outlasts_its_sites_loss_only_by_a_path_that_it_has_kept() {
     for has_kept_one in [false, true] {
-        let mut shard = Shard::new(Access::Shared);
+        let mut shard = Shard::of_version(Version::TAGGED, Access::Shared);
         shard.commit(Entry::Sites(SiteRoll { unclean_exits: [0, 0] })).unwrap();
         let one = Attached::now(&shard, "one");
         shard.gateway = GatewayId(7);

@@ -1,4 +1,4 @@
-//! A shared volume's members, through every order of a split, its heal, their writes and the operator's word.
+//! A shared volume's members under version 20, through every order of a split, its heal, their writes and the operator's word.
 
 use self::Op::*;
 use super::*;
@@ -39,7 +39,10 @@ struct World {
 
 impl World {
     fn new() -> World {
-        let (mut shard, roll) = (Shard::new(Access::Shared), SiteRoll { unclean_exits: [3, 5] });
+        let (mut shard, roll) = (
+            Shard::of_version(Version::TAGGED, Access::Shared),
+            SiteRoll { unclean_exits: [3, 5] },
+        );
         shard.commit(Entry::Sites(roll)).unwrap();
         let [survivor, mut loser] =
             [("one", 1), ("two", 2)].map(|it| Process::member(&mut shard, it.0, GuestId(it.1)));
