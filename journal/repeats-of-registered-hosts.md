@@ -62,6 +62,6 @@ To take two keep-alives alone for proof that an idle host has read its answers w
 ## Checks
 The simulator's `resends::paths` has three hosts write two values each, with stalled, broken and killed paths. It fails on a repeat that lands, on a new write that does not, and on an error that was not needed.
 An independent recorder whose retries keep their bytes ran three times, for 20 to 30 s, with 190,000 to 240,000 requests each. With no fault it had no objection.
-With a path broken about every 0.7 s it objected only to the errors that this rule allows, and the longest request took 7.3 s, probably since each new path waits its own 2 s.
+With a path broken about every 0.7 s it objected only to the errors that this rule allows, and the longest request took 7.3 s, probably since each new path waited its own 2 s. The gateway now keeps that time for all its paths.
 With cuts and killed nodes it also saw a repeat land on its own host's overlapping writes, on a volume that is not shared. That stays a [known issue](../docs/dev/known-issues.md).
 The simulator's referee could not be used, because that tells writes apart by their bytes. The cost of the digests on `peak` over NVMe has not been measured.

@@ -371,6 +371,7 @@ impl Hosts {
         self.shared.admission.tick(now);
         self.musters.retain(|_, it| now < it.until);
         self.shared.repeat_last_words();
+        self.shared.silences.tick(now);
         if std::mem::take(&mut self.shared.may_have_lapsed_paths) {
             self.connections.values_mut().for_each(|it| it.report_lapse(&mut self.shared));
         }

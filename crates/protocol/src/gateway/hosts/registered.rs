@@ -201,7 +201,10 @@ impl HostPath {
         let step = match failure {
             _ if shared.in_force < Version::FACTS => None,
             None => self.answers.note_landed(now, self.heard),
-            Some(Failure::Unsettled(asked)) => self.answers.note_unsettled(now, asked),
+            Some(Failure::Unsettled(asked)) => {
+                let is_over = shared.silences.note_bounce(now, (own.0.address.volume, asked));
+                is_over.then_some(AnswersStep::GiveUp { asked })
+            }
             Some(_) => None,
         };
         step.into_iter().for_each(|step| tell(shared, own, step));

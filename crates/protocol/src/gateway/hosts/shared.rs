@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::calls::{Call, Calls, Question};
 use super::paths::Paths;
-use super::repeats::{LastWords, Losses, Windows};
+use super::repeats::{LastWords, Losses, Silences, Windows};
 use super::running::Running;
 use crate::gateway::admission::Admission;
 use crate::gateway::interface::{CheckId, ConnectionId, HostEffect, Proof};
@@ -53,6 +53,7 @@ pub(super) struct Shared {
     pub(super) windows: Windows,
     pub(super) losses: Losses,
     pub(super) last_words: LastWords,
+    pub(super) silences: Silences,
     /// The newest entry that each shard has named in a handshake.
     pub(super) last_heard: Map<(GroupId, ShardIndex), GrantId>,
     /// How often the path to each shard has broken or opened.
@@ -87,6 +88,7 @@ impl Shared {
             windows: Windows::default(),
             losses: Losses::default(),
             last_words: LastWords::default(),
+            silences: Silences::default(),
             last_heard: Map::default(),
             in_force: Version::OLDEST,
             is_stopping: false,

@@ -3,8 +3,7 @@
 //! The host reads a path's answers, and the requests for its payloads, in the order in which they are sent. So a
 //! payload shows that it has read the answers from before that was asked for.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use super::replies::{RESENT_AFTER, RESENT_AFTER_WRITES};
 use crate::gateway::Tag;
@@ -13,12 +12,6 @@ use crate::types::fence::{AnswersStep, WITHHELD_MAX};
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
 use crate::types::time::Instant;
-
-/// A write is in doubt once it has been bounced for so long, with no word from the gateway that has been asked.
-const SILENCE_MAX: Duration = Duration::from_secs(2);
-
-/// The time between two bounces counts only up to this, since an outage may have lost the question.
-const GAP_MAX: Duration = Duration::from_millis(750);
 
 struct Running {
     serial: u64,
@@ -34,8 +27,6 @@ pub(in super::super) struct Answers {
     withheld: Vec<u64>,
     /// How many of them the log is being told.
     reported: usize,
-    /// By the entries since which gateways have been silent: how long writes have been bounced, and when the last was.
-    waits: BTreeMap<Index, (Duration, Instant)>,
     /// When the host's present spell of service began, with the entry of that time and its writes since.
     spell: Option<(Instant, Index, u64)>,
 }
@@ -90,18 +81,6 @@ impl Answers {
         let reports = std::iter::from_fn(|| self.begin_report().inspect(|_| self.end_report(true)));
         let reports = reports.collect();
         (self.running.iter().map(|it| it.tag).collect(), reports)
-    }
-
-    /// A write has been bounced for a gateway that has been silent since the entry `asked`.
-    pub(in super::super) fn note_unsettled(
-        &mut self,
-        now: Instant,
-        asked: Index,
-    ) -> Option<AnswersStep> {
-        self.waits.retain(|it, (_, last)| *it == asked || now.since(*last) < 5 * SILENCE_MAX);
-        let (waited, last) = self.waits.entry(asked).or_insert((Duration::ZERO, now));
-        *waited += now.since(std::mem::replace(last, now)).min(GAP_MAX);
-        (*waited >= SILENCE_MAX).then_some(AnswersStep::GiveUp { asked })
     }
 
     /// A write has succeeded, and the log has got to the entry `heard`.

@@ -12,6 +12,7 @@
 mod answers;
 mod last_words;
 mod replies;
+mod silences;
 mod window;
 
 use std::time::Duration;
@@ -19,6 +20,7 @@ use std::time::Duration;
 pub(super) use self::answers::Answers;
 pub(super) use self::last_words::LastWords;
 pub(super) use self::replies::Replies;
+pub(super) use self::silences::Silences;
 pub(super) use self::window::Windows;
 use super::calls::{Call, Question};
 use super::connection::Connection;

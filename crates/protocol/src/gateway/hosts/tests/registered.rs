@@ -283,6 +283,20 @@ fn a_write_that_nobody_can_tell_from_a_repeat_has_its_one_error_within_three_sec
 }
 
 #[test]
+fn the_wait_for_a_silent_gateway_ends_although_each_path_is_short_lived() {
+    let (mut fixture, [old, _]) = alike_by_another_path();
+    fixture.tell(old, HostEvent::Gone { answered: false });
+    let attempt = || {
+        let path = fixture.open_path(1, Site::A);
+        let answer = fixture.put_until(path, Duration::from_millis(500));
+        fixture.tell(path, HostEvent::Gone { answered: false });
+        answer
+    };
+    let answer = std::iter::repeat_with(attempt).take(6).find(|it| *it != BOUNCED);
+    assert_eq!(answer, Some(REFUSED_ONCE[0]));
+}
+
+#[test]
 fn a_path_sends_nothing_of_version_21_before_it_is_in_force_and_then_goes_on() {
     let mut fixture = Fixture::of_version(Version::TAGGED, Access::Shared);
     let [path, closed] = [(); 2].map(|()| fixture.open_path(1, Site::A));
