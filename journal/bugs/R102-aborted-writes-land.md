@@ -13,3 +13,4 @@
 **Cost.** Commands that wait during a roll call have older marks, and are bounced more often.
 
 **What remains.** A write that Linux sends again after a broken path, or that the gateway has not yet read from its socket, arrives after the abort and counts as new.
+So does a command that waits while its path is fetching a mark, if the abort is logged at that moment. An independent review showed that with a race of a few milliseconds, and with a gateway that was cut off.

@@ -106,6 +106,14 @@ impl Hosts {
     /// Tells the log that the client with this grant is still here, if it is.
     pub(in crate::gateway) fn answer_roll_call(&mut self, now: Instant, grant: Grant) {
         if let Some(id) = self.host_path(grant) {
+            // The log names only a host's newest path here, and an abort concerns them all.
+            let name = self.connections[&id].token().host;
+            for other in &self.shared.volumes[&grant.volume].connections {
+                let other = &mut self.connections[other];
+                if other.token().host == name {
+                    other.host.iter_mut().for_each(|it| it.doubt_mark(now));
+                }
+            }
             return self.connections[&id].begin_roll_call(now, &mut self.shared);
         }
         let shared = &self.shared;

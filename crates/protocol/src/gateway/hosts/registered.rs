@@ -236,8 +236,10 @@ impl HostPath {
     ) {
         if let Some(next) = self.next_word.as_mut().filter(|it| **it <= now) {
             *next = now + WORD_PERIOD;
-            for (token, _) in self.paths(own.1).0 {
-                tell(shared, (own.0, token), AnswersStep::Open);
+            for (token, answered) in self.paths(own.1).0 {
+                // A former path answers no further write.
+                let below = if token.path() == own.1.path() { u64::MAX } else { answered };
+                tell(shared, (own.0, token), AnswersStep::Open { below });
             }
         }
         if mutants::active(Mutant::AssumePathHeld) {

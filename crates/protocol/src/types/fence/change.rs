@@ -135,7 +135,8 @@ pub enum AnswersStep {
     /// The host has left the path in good order, and has read the answers to those below `answered`.
     Read { answered: u64 },
     /// The path is open here, and its host's keep-alives will soon show that it has it too, or will end it.
-    Open,
+    /// That settles only the writes with serials `below` this.
+    Open { below: u64 },
     /// The host still had the path after the entry `since`, so it had sent none of those below `answered` again.
     Held { since: Index, answered: u64 },
     /// The gateways that have been silent since this entry, or longer, have had their time.

@@ -255,6 +255,32 @@ fn a_new_write_gets_no_error_because_the_gateway_has_opened_the_other_path_anew(
 }
 
 #[test]
+fn a_write_that_a_former_path_cannot_answer_for_is_not_awaited_for_ever() {
+    let (mut fixture, [old, spare]) = alike_by_another_path();
+    let mut paths = fixture.hosts.paths_of(old);
+    // An earlier write was still running when it closed.
+    paths.0[0].1 = 0;
+    fixture.tell(old, HostEvent::Gone { answered: false });
+    let new = fixture.open_path(1, Site::A);
+    fixture.tell(new, HostEvent::Follows(paths));
+    assert_eq!([(); 2].map(|()| fixture.put_until(spare, PATIENCE)), REFUSED_ONCE);
+}
+
+#[test]
+fn an_abort_ends_a_registration_that_waits_on_an_older_path_at_the_same_gateway() {
+    let mut fixture = Fixture::new(Access::Shared);
+    let [older, _newer, other] = [1, 1, 2].map(|host| fixture.open_path(host, Site::A));
+    let kind = ReservationKind::WriteExclusiveRegistrantsOnly;
+    fixture.reserve(older, Register { new_key: 1 });
+    fixture.reserve(other, Register { new_key: 2 });
+    let arrived = fixture.now;
+    fixture.wait(TICK);
+    fixture.reserve(other, Preempt { key: 2, victim: 1, kind, aborts: true });
+    fixture.start_since(older, HostRequest::Reserve(Register { new_key: 1 }), arrived);
+    assert_eq!(fixture.send_payload(older), refused(Fenced::Reserved));
+}
+
+#[test]
 fn a_discard_is_in_doubt_only_where_another_host_has_written() {
     let mut fixture = Fixture::new(Access::Shared);
     let [old, spare, rival] = [1, 1, 2].map(|host| fixture.open_path(host, Site::A));

@@ -445,8 +445,8 @@ impl HostWrites {
             AnswersStep::Read { answered } => {
                 self.take_all(path, 0..answered, |it| it.answer != Answer::Withheld);
             }
-            AnswersStep::Open => {
-                for part in listed.parts.values_mut() {
+            AnswersStep::Open { below } => {
+                for (_, part) in listed.parts.range_mut(..(below, 0)) {
                     if let Answer::Asked { last, .. } = &mut part.answer {
                         *last = now;
                     }
