@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One disk's syncs begin to take 0.12 s, and hosts queue 192 MiB of large writes. The disk stays in, and some of the
+"""One disk's syncs begin to take 0.12 s, and hosts queue 384 MiB of large writes. The disk stays in, and some of the
 writes fail. CONTROL=1 leaves the disk as it is."""
 
 from concurrent.futures import ThreadPoolExecutor
@@ -22,8 +22,8 @@ def stage():
     if not CONTROL:
         flag.touch()
     hosts = [UnixNbd(lab.proc("a-gateway-0")["nbd_socket"], volume) for volume in volumes]
-    failed = sum(ThreadPoolExecutor().map(lambda host: burst(host, 48, M), hosts))
-    return failed, f"{failed} of 192 writes failed, and {lab.progress()}"
+    failed = sum(ThreadPoolExecutor().map(lambda host: burst(host, 96, M), hosts))
+    return failed, f"{failed} of 384 writes failed, and {lab.progress()}"
 
 
 main(stage)

@@ -24,4 +24,4 @@
 **Cost.** On a link of under 200 Mb/s, a gateway has up to half as much again of large writes in flight. On a slow disk, a small write may share its batch with 3 MiB and not 1.
 
 **Left.** Such a disk carries about 17 MiB/s between checkpoints. Each of those stalls it for several syncs, and the windows take 1.5 s to open. A longer queue than that clears still gets errors,
-as `disk_within_its_limit_fails_large_writes` shows. To remove the disk for the age of that queue would let load alone remove it.
+as `disk_within_its_limit_fails_large_writes` shows with 384 MiB. To remove the disk for the age of that queue would let load alone remove it.
