@@ -236,6 +236,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [one-pool-for-tests](one-pool-for-tests.md): how the tests are scheduled, and the one scripted cluster. **Partly replaced** by [a-quicker-suite](a-quicker-suite.md).
 - [a-manual-by-task](a-manual-by-task.md): what the manual says, what it leaves to the developers' pages, and how both are checked. *Holds.*
 - [a-quicker-suite](a-quicker-suite.md): where the suite's time went, and the scripts that could not fail. *Holds.*
+- [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): five such tests were all right, and what a search for more found. *A record.*
 - [audit-results](audit-results.md): every run of the audit and of the promise check. *A record.*
 - [checks-of-0.5](checks-of-0.5.md): the package, an upgrade under real guests, old releases' data and the heavy tests, with the two bugs that they found. *A record.*
 - [promises-results](promises-results.md): runs of the simulator, and stalls, up to 0.3. *A record.*
