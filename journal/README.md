@@ -90,6 +90,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [when-a-guest-claims](when-a-guest-claims.md): what libvirt tells its hook, why a guest claims at its first request, and which saved memory is stale. **Partly replaced** by [memory-names-its-run](memory-names-its-run.md).
 - [pacemaker](pacemaker.md): what a cluster is told, which layouts agree with the witness, how a fenced host returns, and how long a failover takes. *Holds.*
 - [guests-come-back](guests-come-back.md): who resumes and starts guests, when that is safe, how one sees its disk grow, and what moving one in costs a database. *Holds.*
+- [each-run-has-an-id](each-run-has-an-id.md): which run a plugged disk or a saved image belongs to. *Holds.*
 - [marks-and-registered-hosts](marks-and-registered-hosts.md): how the log fences late writes on several paths, keeps hosts with old caches out, and holds reservations. *Holds.*
 - [repeats-of-registered-hosts](repeats-of-registered-hosts.md): how the log tells an NVMe host's repeat from a new write of the same bytes, and when it cannot. *Holds.*
 - [memory-names-its-run](memory-names-its-run.md): the mark that tells saved images and migrations apart, locks that name no guest, and cuts of a site without members. *Holds.*

@@ -89,6 +89,12 @@ A letter and a number name a bug that a search found. The others were found whil
 - [guest-is-forgotten-after-an-hour](new-guest-is-forgotten-after-an-hour.md): A guest with no volume is forgotten after an hour.
 - [guest-with-a-hwuuid-is-not-recognised](new-guest-with-a-hwuuid-is-not-recognised.md): A guest with a `<hwuuid>` did not get its claims.
 - [read-only-disk-stops-a-migration](new-read-only-disk-stops-a-migration.md): A read-only disk stops a migration.
+- [Z102](Z102-old-guest-keeps-a-disk.md): An old guest keeps a plugged or shareable disk.
+- [Z103](Z103-stale-memory-is-restored.md): Stale memory is restored after a replug or a claim.
+- [Z104](Z104-refused-restore-ends-a-lock.md): A refused restore unlocks the running guest's disk.
+- [G106](G106-valid-memory-is-refused.md): Valid memory is refused, and so is a start after an offline migration.
+- [start-at-boot-fences-a-running-guest](new-start-at-boot-fences-a-running-guest.md): A start at boot fences the guest that runs elsewhere.
+- [keeper-misjudges-disks](new-keeper-misjudges-disks.md): The keeper calls a sound guest fenced, and overlooks snapshots.
 
 ## Gateways and hosts
 - [nvme-hosts-stay-out-after-a-stop](new-nvme-hosts-stay-out-after-a-stop.md): NVMe hosts stay out of a shared volume after its group has stopped.

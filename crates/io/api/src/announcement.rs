@@ -31,7 +31,7 @@ pub struct Announcement {
     /// How its latest run at this machine has ended, if that is known.
     #[serde(default)]
     pub ending: Option<GuestEnding>,
-    /// The grants in its mark: those of the run that its memory comes from, or at its release its own.
+    /// The grants and the id in its mark: those of the run that its memory comes from, or at its release its own.
     #[serde(default)]
     pub mark: Vec<String>,
 }
@@ -41,7 +41,7 @@ pub struct Announcement {
 pub struct AnnouncementAnswer {
     /// It is never set, and the hook of 0.4.1 reads it.
     needs_names: bool,
-    /// The grants that have been claimed for a guest which has started.
+    /// The grants that have been claimed for a guest which has started, and the id of its run.
     #[serde(default)]
     pub mark: Vec<String>,
 }

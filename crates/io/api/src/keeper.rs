@@ -18,8 +18,8 @@ pub enum KeeperCall {
     Serve(Vec<String>),
     /// Whether the guest with this uuid could start without displacing anybody, its former self included.
     MayStart { identity: String, written: Vec<String>, read: Vec<String> },
-    /// Whether the guest still has all its disks to itself, and they serve.
-    MayResume { guest: String },
+    /// Whether the guest still has to itself all the disks that it writes, and those and the others serve.
+    MayResume { guest: String, written: Vec<String>, read: Vec<String> },
     /// Closes the guest's connections to an export if they are idle, so that it learns the size anew.
     Disconnect { guest: String, export: String },
     /// The answer is the gateway's site.

@@ -224,6 +224,7 @@ impl Grantee {
             first_use: record.first_use.expect("a write is a use"),
             born: record.born.map(|it| it.number),
             is_inherited: record.is_inherited,
+            run: record.profile.plug.run,
         })
     }
 

@@ -11,8 +11,8 @@ use crate::gateway::Tag;
 use crate::gateway::interface::{Accepted, ConnectionId, Handshake, Identity, Voucher};
 use crate::gateway::router::Command;
 use crate::types::fence::{
-    Applicant, Authority, FenceChange, FencingToken, Grant, GrantId, GuestId, HostAttachment,
-    NameHash, ProcessRecord,
+    Applicant, Authority, FenceChange, FencingToken, Grant, GrantId, HostAttachment, NameHash,
+    ProcessRecord, Profile, Role,
 };
 use crate::types::outcome::{Description, Failure, Outcome};
 use crate::types::position::Index;
@@ -65,9 +65,9 @@ pub(super) struct Greeting {
     pub(super) has_gone: bool,
 }
 
-fn issue(applicant: Applicant, born: Option<GrantId>, locking: Option<GuestId>) -> FenceChange {
-    match locking {
-        Some(guest) => FenceChange::Join { applicant, born, guest },
+fn issue(applicant: Applicant, born: Option<GrantId>, role: Role, profile: Profile) -> FenceChange {
+    match profile.locking_guest(role) {
+        Some(guest) => FenceChange::Join { applicant, born, guest, plug: profile.plug },
         None => FenceChange::Issue { applicant, born },
     }
 }
@@ -159,7 +159,7 @@ impl Greeting {
                 Command::Describe
             }
             Identity::NewProcess { role, profile, .. } => {
-                shared.command(issue(applicant, None, profile.locking_guest(role)))
+                shared.command(issue(applicant, None, role, profile))
             }
             Identity::Claim { terms, .. } => match self.date.take() {
                 Some(since) => {
@@ -182,7 +182,7 @@ impl Greeting {
                 FenceChange::Show { applicant, grant: grant.id }.into()
             }
             Identity::Process { record, .. } if !record.has_grant() => {
-                shared.command(issue(applicant, record.born, record.locking_guest()))
+                shared.command(issue(applicant, record.born, record.role, record.profile))
             }
             Identity::Process { record, .. } => {
                 self.joined = shared.paths.join(record.grant);

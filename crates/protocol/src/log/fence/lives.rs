@@ -5,8 +5,10 @@
 
 use self::Op::*;
 use super::tests::{Process, Shard};
-use crate::types::fence::{Access, ClaimKind, Ending, GuestId};
+use crate::log::Entry;
+use crate::types::fence::{Access, ClaimKind, Ending, GuestId, Plug as Plugging, RunId};
 use crate::types::ids::GatewayId;
+use crate::types::version::Version;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Op {
@@ -14,6 +16,12 @@ enum Op {
     Start,
     /// A guest that the hook has started is given the disk.
     Plug,
+    /// The same at the other site, while its former self is left frozen.
+    StartAndPlug,
+    /// The disk is unplugged, and plugged in again.
+    Replug,
+    /// A restore that fails after it has claimed the disk.
+    FailRestore,
     /// A guest has been started under version 19.
     Upgrade,
     Write,
@@ -30,8 +38,20 @@ enum Op {
 }
 
 const BEGINNINGS: [Op; 3] = [Start, Plug, Upgrade];
-const STEPS: [Op; 9] =
-    [Start, Write, Reconnect, BeginMigration, Complete, Cancel, Abandon, Save, Restore];
+const STEPS: [Op; 12] = [
+    Start,
+    StartAndPlug,
+    Replug,
+    FailRestore,
+    Write,
+    Reconnect,
+    BeginMigration,
+    Complete,
+    Cancel,
+    Abandon,
+    Save,
+    Restore,
+];
 const DEPTH: usize = 6;
 
 const OURS: GuestId = GuestId(1);
@@ -67,8 +87,12 @@ impl World {
         let shard = &mut self.shard;
         let refused = |what: &str| Some(Err(format!("{what} is refused")));
         match op {
-            Start => {
-                let started = Process::claim(shard, elsewhere, ClaimKind::Start, OURS, self.guest);
+            Start | StartAndPlug => {
+                let plug = Plugging { run: Some(RunId(u64::MAX - elsewhere.0)), is_latest: true };
+                let started = match op {
+                    Start => Process::claim(shard, elsewhere, ClaimKind::Start, OURS, self.guest),
+                    _ => Ok(Process::plug_into(shard, elsewhere, OURS, plug)),
+                };
                 let Ok(guest) = started else { return refused("a start") };
                 let old =
                     [self.guest.replace(guest), self.destination.take(), self.abandoned.take()];
@@ -76,6 +100,17 @@ impl World {
                 self.superseded.extend(self.saved.take());
             }
             Plug => self.guest = Some(Process::plug(shard, elsewhere, OURS)),
+            Replug if self.destination.is_some() => return None,
+            Replug => {
+                self.guest.as_mut()?.replug(shard);
+                self.replaced.extend(self.abandoned.take());
+            }
+            FailRestore => {
+                let image = self.saved?;
+                let restored = image.successor(elsewhere).acquire(shard, RESTORE, None);
+                let Ok(guest) = restored else { return refused("a restore") };
+                guest.end(shard, Ending::Stopped);
+            }
             Upgrade => {
                 *shard = Shard::of_version_19(Access::Auto);
                 let mut guest =
@@ -83,6 +118,7 @@ impl World {
                 guest.write(shard, None).unwrap();
                 shard.raise();
                 guest.answer(shard);
+                shard.commit(Entry::Version(Version::NEWEST)).unwrap();
                 self.guest = Some(guest);
             }
             Write => {
@@ -139,6 +175,12 @@ impl World {
         };
         require(!self.stale.iter().any(|it| moves(it, RESTORE)), "stale memory is restored")?;
         let Some(mut guest) = self.guest else { return Ok(()) };
+        let refused = &mut shard();
+        self.stale
+            .iter()
+            .for_each(|it| _ = it.successor(GatewayId(0)).acquire(refused, RESTORE, None));
+        let is_unlocked = Process::start(refused, GatewayId(0)).write(refused, None).is_ok();
+        require(self.stale.is_empty() || !is_unlocked, "a refused restore unlocks the disk")?;
         require(guest.write(&mut shard(), None).is_ok(), "the guest cannot write")?;
         let early = self.destination.into_iter().chain(self.abandoned).any(writes);
         require(!early, "a destination writes beside its source")?;

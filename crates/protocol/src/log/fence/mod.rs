@@ -501,7 +501,7 @@ impl Fences {
             FenceChange::Reserve { token, host_id, change } => {
                 self.reserve(now, gateway, (token, host_id), change)
             }
-            _ if self.table.is_some() => self.change_seats(now, gateway, change),
+            _ if self.table.is_some() => self.change_seats(now, version, gateway, change),
             _ => self.change_seats_of_19(now, version, gateway, change),
         }
     }

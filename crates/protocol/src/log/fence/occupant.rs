@@ -3,9 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::mutants::{self, Mutant};
-use crate::types::fence::{Client, Ending, Fenced, GrantId, GuestId, Memory, Owner, Tenant};
+use crate::types::fence::{
+    ClaimTerms, Client, Ending, Fenced, GrantId, GuestId, Memory, Owner, RunId, Tenant,
+};
 use crate::types::ids::Site;
 use crate::types::position::Index;
+use crate::util::since_21;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename = "Occupant20")]
@@ -28,6 +31,9 @@ pub(super) struct Occupant {
     pub(super) is_plugged: bool,
     /// It is known only if libvirt's hook has said so.
     pub(super) ending: Option<Ending>,
+    /// The run into which it has been plugged.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub(super) run: Option<RunId>,
 }
 
 /// How an occupant has come to its seat.
@@ -61,6 +67,7 @@ impl Occupant {
             cleared: at,
             is_plugged,
             ending: None,
+            run: None,
         }
     }
 
@@ -94,11 +101,12 @@ impl Occupant {
         self.belongs_to(guest) || self.locks && self.tenant.owner == Owner::Process
     }
 
-    /// Whether this is where the `memory` of `guest` has run.
-    pub(super) fn has_run(&self, memory: Memory, guest: Option<GuestId>) -> bool {
+    /// Whether this is where the claimant's memory has run.
+    pub(super) fn has_run(&self, ClaimTerms { memory, guest, follows, .. }: ClaimTerms) -> bool {
         // A start that has failed leaves one behind too, which is neither connected nor saved.
         let has_lasted = self.is_connected() || self.ending == Some(Ending::SavedWithMark);
-        let is_plugged = self.is_plugged && self.belongs_to(guest) && has_lasted;
+        let is_plugged =
+            self.is_plugged && self.belongs_to(guest) && self.run == follows && has_lasted;
         match memory {
             Memory::Unmarked => self.ending != Some(Ending::SavedWithMark),
             Memory::Of(grant) => {

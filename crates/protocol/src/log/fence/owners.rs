@@ -7,11 +7,12 @@ use super::{Fences, Now};
 use crate::mutants::{self, Mutant};
 use crate::types::fence::{
     Applicant, Authority, ClaimKind, ClaimTerms, Client, Ending, FenceChange, Fenced, FencingToken,
-    GrantId, GuestId, Memory, Newcomer, Owner, SeatId, SeatRequest,
+    GrantId, GuestId, Memory, Newcomer, Owner, Plug, SeatId, SeatRequest,
 };
 use crate::types::ids::GatewayId;
 use crate::types::outcome::Failure;
 use crate::types::position::Index;
+use crate::types::version::Version;
 
 impl Fences {
     pub(super) fn table(&mut self) -> &mut Table {
@@ -21,15 +22,15 @@ impl Fences {
     pub(super) fn change_seats(
         &mut self,
         now: Now,
+        version: Version,
         gateway: GatewayId,
         change: &FenceChange,
     ) -> Result<(), Failure> {
         let client = |who: &Applicant| Client { gateway, host: who.host.clone() };
         match *change {
-            FenceChange::Join { ref applicant, born, guest } => {
+            FenceChange::Join { ref applicant, born, guest, plug } => {
                 self.check_applicant(now, applicant, born.unwrap_or(now.grant()))?;
-                self.join(now, applicant, client(applicant), born, guest);
-                Ok(())
+                self.join(now, applicant, client(applicant), born, (guest, plug))
             }
             FenceChange::Acquire { ref applicant, terms, since, waited_since } => {
                 let patience = Patience { now: now.index, spent_since: waited_since };
@@ -37,7 +38,7 @@ impl Fences {
                 if since.era != now.era || seat.newest_claim() > since.number {
                     return Err(Failure::Held);
                 }
-                self.claim(now, applicant, client(applicant), terms, patience)
+                self.claim(now, version, applicant, client(applicant), terms, patience)
             }
             FenceChange::Reopen { ref applicant, grant }
             | FenceChange::Show { ref applicant, grant } => {
@@ -74,7 +75,7 @@ impl Fences {
                 }
                 Ok(())
             }
-            _ => self.change_seats(now, gateway, &change.for_version_20(now.grant())),
+            _ => self.change_seats(now, version, gateway, &change.for_version_20(now.grant())),
         }
     }
 
@@ -85,47 +86,73 @@ impl Fences {
         Some((self.table().listed(seat)?, grant))
     }
 
-    /// Gives a guest a lock on a disk that nobody else uses.
+    /// Gives a guest a lock on a disk that nobody else uses. Its former selves do not count against its latest run.
     fn join(
         &mut self,
         now: Now,
         who: &Applicant,
         client: Client,
         born: Option<GrantId>,
-        guest: GuestId,
-    ) {
+        (guest, plug): (GuestId, Plug),
+    ) -> Result<(), Failure> {
         let (name, has_seat) = (who.seat.as_deref(), who.seat.is_some() || !self.is_shared());
-        let seat = self.table().get(SeatId::of(name));
+        let opened = Occupant::new(now.grant(), Owner::Guest(guest), true, Errand::Opened);
+        let (id, opened) =
+            (SeatId::of(name), Occupant { run: plug.run, ..opened.connected_from(client) });
+        let is_former = |it: &Occupant| it.belongs_to(Some(guest));
+        if let Some(seat) = self.table().listed(id)
+            && has_seat
+            && plug.is_latest
+            && born.is_none()
+            && seat.occupants().all(|it| is_former(it) || !it.is_connected())
+        {
+            let may_write = |it: &Occupant| it.errand != Errand::Opened || it.is_connected();
+            if seat.occupants().any(|it| is_former(it) && may_write(it)) {
+                seat.saved = None;
+                return self.give(now.index, id, name, opened);
+            }
+            // The disk may be one that is only read, and then its other readers must not be fenced.
+            seat.line.retain(|it| !is_former(it));
+        }
+        let seat = self.table().get(id);
         let is_free = seat.source().is_none() && born.is_none_or(|it| seat.floor <= it.number);
         if has_seat
             && is_free
             && !mutants::active(Mutant::LockOnlyByWriting)
-            && let Ok(seat) = self.table().list(SeatId::of(name), name)
+            && let Ok(seat) = self.table().list(id, name)
         {
-            let opened = Occupant::new(now.grant(), Owner::Guest(guest), true, Errand::Opened);
-            seat.line_up(opened.connected_from(client));
+            seat.line_up(opened);
         }
+        Ok(())
     }
 
     fn claim(
         &mut self,
         now: Now,
+        version: Version,
         who: &Applicant,
         client: Client,
         terms: ClaimTerms,
         patience: Patience,
     ) -> Result<(), Failure> {
-        let (ClaimTerms { kind, guest, locks, is_trial, memory }, name) =
+        let (ClaimTerms { kind, guest, locks, is_trial, memory, .. }, name) =
             (terms, who.seat.as_deref());
         let id = SeatId::of(name);
         self.check_claimant(now, who)?;
         self.table().check_room(id)?;
-        self.check_terms(now, id, &client, terms, patience)?;
+        self.check_terms(now, version, id, &client, terms, patience)?;
         if is_trial {
             return Ok(());
         }
         let claimant = |errand| Occupant::new(now.grant(), Owner::of(guest), locks, errand);
         let seat = self.table().list(id, name)?;
+        match kind {
+            ClaimKind::Start | ClaimKind::Unattended => seat.saved = None,
+            ClaimKind::Seize | ClaimKind::Restore { .. } if version >= Version::FACTS => {
+                seat.keep_saved_run()
+            }
+            _ => {}
+        }
         match kind {
             ClaimKind::Handover => {
                 seat.end_open_handovers(guest, memory);
@@ -146,7 +173,9 @@ impl Fences {
                 }
             }
             _ => {
-                seat.given_up = Some(now.index);
+                if version < Version::FACTS {
+                    seat.given_up = Some(now.index);
+                }
                 self.give(now.index, id, name, claimant(Errand::Seated))?
             }
         }
@@ -157,24 +186,33 @@ impl Fences {
     fn check_terms(
         &mut self,
         now: Now,
+        version: Version,
         id: SeatId,
         client: &Client,
         terms: ClaimTerms,
         patience: Patience,
     ) -> Result<(), Failure> {
         let ClaimTerms { kind, guest, memory, .. } = terms;
-        let is_own_opening = |it: &Occupant| it.errand == Errand::Opened && it.belongs_to(guest);
+        // Version 20 takes every process of the guest for the claimant.
+        let is_here = |it: &Occupant| {
+            version < Version::FACTS
+                || it.tenant.client.as_ref().is_some_and(|it| it.gateway == client.gateway)
+        };
+        let is_own_opening = |it: &Occupant| {
+            it.errand == Errand::Opened && it.belongs_to(guest) && it.run.is_none() && is_here(it)
+        };
         if let ClaimKind::Restore { saved_here } = kind
             && !self.is_unchanged_since_save(now, id, client, terms, saved_here)
         {
             // That process has seen none of the writes, so it must not pass for a run that was saved.
-            let seat = self.table().listed(id).into_iter();
+            let is_real = !terms.is_trial || version < Version::FACTS;
+            let seat = self.table().listed(id).into_iter().filter(|_| is_real);
             seat.for_each(|seat| seat.line.retain(|it| !(is_own_opening(it) && it.is_connected())));
             return Err(Fenced::Stale.into());
         }
         if kind.is_handover()
             && memory != Memory::Unmarked
-            && !self.valid_occupants(now).any(|it| it.has_run(memory, guest))
+            && !self.valid_occupants(now).any(|it| it.has_run(terms))
             && !mutants::active(Mutant::RestoreStaleMemory)
         {
             return Err(Fenced::Replaced.into());
@@ -194,7 +232,11 @@ impl Fences {
             ClaimKind::Seize => Ok(()),
             ClaimKind::Start => seat.check_left(patience, |it| !it.belongs_to(guest), guest),
             ClaimKind::Unattended | ClaimKind::Restore { .. } => {
-                seat.check_left(patience, |it| !is_own_opening(it), guest)
+                // A former self at another machine may run on while its gateway is silent.
+                let mut selves =
+                    seat.occupants().filter(|it| it.is_connected() && it.belongs_to(guest));
+                let yielding = guest.filter(|_| selves.all(is_here));
+                seat.check_left(patience, |it| !is_own_opening(it), yielding)
             }
             ClaimKind::Handover | ClaimKind::PostCopy => {
                 let is_anothers = |it: &Occupant| {
@@ -210,7 +252,11 @@ impl Fences {
         let seats = self.table.iter().flat_map(|it| it.all());
         let unfenced =
             seats.flat_map(|seat| seat.occupants().filter(|it| it.number() >= seat.floor));
-        unfenced.filter(move |it| it.tenant.grant.era == now.era && it.number() >= self.ended)
+        unfenced.filter(move |it| !self.has_ended(now, it))
+    }
+
+    fn has_ended(&self, now: Now, it: &Occupant) -> bool {
+        it.tenant.grant.era != now.era || it.number() < self.ended
     }
 
     /// Whether the guest's run had seen every write when it ended, or the operator has given the seat up since.
@@ -219,7 +265,7 @@ impl Fences {
         now: Now,
         id: SeatId,
         client: &Client,
-        ClaimTerms { guest, memory, .. }: ClaimTerms,
+        terms @ ClaimTerms { guest, memory, .. }: ClaimTerms,
         saved_here: Option<bool>,
     ) -> bool {
         let table = self.table.as_ref().expect("the log has been raised to version 20");
@@ -250,9 +296,9 @@ impl Fences {
             }
         };
         let is_here = |it: &Occupant| seat.occupants().any(|own| own.number() == it.number());
-        let mut runs = self.valid_occupants(now).filter(|it| {
-            it.has_run(memory, guest)
-                && (it.belongs_to(guest) || it.may_belong_to(guest) && is_here(it))
+        let saved = seat.saved.iter().filter(|it| !self.has_ended(now, it));
+        let mut runs = self.valid_occupants(now).chain(saved).filter(|it| {
+            it.has_run(terms) && (it.belongs_to(guest) || it.may_belong_to(guest) && is_here(it))
         });
         let may_be_older = memory == Memory::Unmarked
             && seat.unmarked_save.zip(last).is_some_and(|(saved, it)| it.index > saved);
@@ -337,7 +383,8 @@ impl Fences {
                 let (grant, host) = (GrantId { era: token.era, number: grant }, who.host.clone());
                 let locks = who.locks || seat.awaits_locking_guest();
                 let holder = Occupant::new(grant, owner, locks, Errand::Seated);
-                let mut holder = Occupant { cleared, is_plugged: who.guest.is_some(), ..holder };
+                let mut holder =
+                    Occupant { cleared, is_plugged: who.guest.is_some(), run: who.run, ..holder };
                 admit(&mut holder)?;
                 (holder.connected_from(Client { gateway, host }), who.seat.clone())
             }

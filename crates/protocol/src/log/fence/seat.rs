@@ -30,10 +30,13 @@ pub(super) struct Seat {
     /// Older grants never write again.
     pub(super) floor: Index,
     pub(super) last_write: Option<LastWrite>,
-    /// When the operator last released or claimed it, unless the volume has gone back since.
+    /// When the operator last released it, unless the volume has gone back since. At version 20 a claim counts too.
     pub(super) given_up: Option<Index>,
     /// When a run in it was first saved without a mark. Any image that has none may be that one.
     pub(super) unmarked_save: Option<Index>,
+    /// The run that was saved last, once a claim or a restore has fenced it. Neither changes the disk.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub(super) saved: Option<Occupant>,
     /// Its grant is the floor, unless it has been fenced and only keeps anonymous clients out.
     pub(super) holder: Option<Occupant>,
     /// The oldest comes first. A guest that has migrated stays here until its first write.
@@ -240,8 +243,19 @@ impl Seat {
 
     pub(super) fn note_ending(&mut self, now: Index, grant: Index, ending: Ending) {
         self.occupant(grant).into_iter().for_each(|it| it.ending = Some(ending));
+        if ending != Ending::Stopped {
+            self.saved = None;
+        }
         if ending == Ending::Saved {
             self.unmarked_save.get_or_insert(now);
+        }
+    }
+
+    /// A claim is about to fence its occupants.
+    pub(super) fn keep_saved_run(&mut self) {
+        let is_saved = |it: &&Occupant| it.ending.is_some_and(|it| it != Ending::Stopped);
+        if let Some(run) = self.occupants().filter(is_saved).last().cloned() {
+            self.saved = Some(run);
         }
     }
 

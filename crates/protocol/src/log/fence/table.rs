@@ -328,6 +328,7 @@ impl Validate for Table {
         self.all().chain([&self.unlisted]).try_for_each(|seat| {
             seat_name(&seat.name).and(at_most(seat.line.len(), LINE_MAX))?;
             seat.occupants()
+                .chain(&seat.saved)
                 .try_for_each(|it| it.tenant.validate().and(it.path.max(it.newest).validate()))
         })
     }

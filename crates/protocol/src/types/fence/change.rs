@@ -6,11 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Attachment, Authority, ClaimTerms, ConnectionNonce, Ending, FencingToken, GrantId, GuestId,
-    HostAttachment, NameHash, ReservationChange, SeatId, Source, StampHold, Taker, WriterStamp,
+    HostAttachment, NameHash, Plug, ReservationChange, RunId, SeatId, Source, StampHold, Taker,
+    WriterStamp,
 };
 use crate::types::ids::Site;
 use crate::types::position::Index;
 use crate::types::validate::{Validate, Validity, at_most, host_name, seat_name};
+use crate::util::since_21;
 
 /// How long a contender for a seat waits for those ahead of it to leave.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -94,8 +96,15 @@ pub enum FenceChange {
     Migration { applicant: Applicant, locks: bool, since: GrantId, source: Source },
     /// Says which of a path's writes its host may still send again.
     Replies { token: FencingToken, step: RepliesStep },
-    /// The same as `Issue` for a guest. If nobody is connected, that has a lock from now on.
-    Join { applicant: Applicant, born: Option<GrantId>, guest: GuestId },
+    /// The same as `Issue` for a guest. If nobody is connected, that has a lock from now on. The guest's latest
+    /// run also takes the seat from its former selves.
+    Join {
+        applicant: Applicant,
+        born: Option<GrantId>,
+        guest: GuestId,
+        #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+        plug: Plug,
+    },
     /// Issues a grant by a claim, whose caller was still there after the entry `since`. It is answered `Held`,
     /// and does nothing, if a later claim has the seat or is to have it. See also [`SeatRequest::waited_since`].
     Acquire { applicant: Applicant, terms: ClaimTerms, since: GrantId, waited_since: Option<Index> },
@@ -197,6 +206,8 @@ pub struct Newcomer {
     pub first_use: Index,
     pub born: Option<Index>,
     pub is_inherited: bool,
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub run: Option<RunId>,
 }
 
 /// A client's site, and for the losses from before version 21, whether it has had a serving path to its shard.

@@ -114,9 +114,17 @@ impl FenceChange {
                     Taker::Claimed { has_waited } => (None, has_waited),
                     Taker::Process { host, seat, first_use, has_waited, born, .. }
                     | Taker::Guest { host, seat, first_use, has_waited, born } => {
-                        let guest = None;
-                        let who =
-                            Newcomer { host, seat, guest, locks, first_use, born, is_inherited };
+                        let (guest, run) = (None, None);
+                        let who = Newcomer {
+                            host,
+                            seat,
+                            guest,
+                            locks,
+                            first_use,
+                            born,
+                            is_inherited,
+                            run,
+                        };
                         (Some(who), has_waited)
                     }
                 };

@@ -30,7 +30,9 @@ pub use self::grant::{
 pub use self::host::{
     HostAttachment, Machine, Registrant, ReservationChange, ReservationKind, ReservationReport,
 };
-pub use self::owner::{ClaimKind, ClaimTerms, Ending, GuestId, Memory, Owner, Profile};
+pub use self::owner::{
+    ClaimKind, ClaimTerms, Ending, GuestId, Memory, Owner, Plug, Profile, RunId,
+};
 pub use self::policy::{
     Access, AccessEpoch, AccessSetting, Attachment, AttachmentEpoch, BarsVersion, Detachment,
     FencePolicy, NameHash, Presence, Release, Revocations,

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::{GrantId, NameHash, Role};
+use crate::util::since_21;
 
 /// A guest's identity, which outlives its processes, its migrations and its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +21,37 @@ impl std::fmt::Display for GuestId {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{:016x}", self.0)
     }
+}
+
+/// One run of a guest, which lasts as long as its process. Its mark has this, and so have the disks that it is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+impl RunId {
+    /// Every gateway of a machine gets the same for one process.
+    pub fn of(boot: &str, pid: i32, started: u64) -> RunId {
+        RunId(XxHash3_64::oneshot(format!("{boot} {pid} {started}").as_bytes()))
+    }
+
+    /// Reads a word of a mark.
+    pub fn parse(word: &str) -> Option<RunId> {
+        u64::from_str_radix(word.strip_prefix("run-")?, 16).ok().map(RunId)
+    }
+}
+
+impl std::fmt::Display for RunId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "run-{:016x}", self.0)
+    }
+}
+
+/// What is known of a running guest when it is given a disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plug {
+    /// A run that began before version 21 has none.
+    pub run: Option<RunId>,
+    /// Whether its other disks show that no later run has replaced it.
+    pub is_latest: bool,
 }
 
 /// Who has a place in a seat.
@@ -53,10 +85,17 @@ pub struct Profile {
     /// It is a migration's destination that reads a header early, and again when its turn comes. So its
     /// reads do not count as a use.
     pub rereads: bool,
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub plug: Plug,
 }
 
 impl Profile {
-    pub const PLAIN: Profile = Profile { guest: None, is_reader: false, rereads: false };
+    pub const PLAIN: Profile = Profile {
+        guest: None,
+        is_reader: false,
+        rereads: false,
+        plug: Plug { run: None, is_latest: false },
+    };
 
     /// Its guest, if a process in this `role` locks the disk by opening it.
     pub(crate) fn locking_guest(self, role: Role) -> Option<GuestId> {
@@ -78,6 +117,9 @@ pub struct ClaimTerms {
     /// Asks only for the verdict.
     pub is_trial: bool,
     pub memory: Memory,
+    /// The run that the memory comes from, if its mark names that.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub follows: Option<RunId>,
 }
 
 /// Where the memory of a guest that is migrated or restored has last had the disk.
@@ -123,7 +165,8 @@ pub enum ClaimKind {
     Handover,
     /// A handover whose first write displaces the source.
     PostCopy,
-    /// A start that nobody attends. It displaces even the same guest only once that has left, or is lost.
+    /// A start that nobody attends. It displaces even the same guest only once that has left, or has been
+    /// lost at the claimant's own machine.
     Unattended,
 }
 

@@ -44,6 +44,8 @@ pub(super) struct Domain {
     /// All that it opens by NBD, in the order of the XML: disks, what lies beneath their overlays, and its
     /// firmware's variables. Those with a name that no gateway serves are left out.
     pub(super) disks: Vec<Disk>,
+    /// The snapshots that it reads, each with its volume for the export.
+    pub(super) snapshots: Vec<Disk>,
     /// Whether it writes any disk beside other guests, on whatever storage.
     pub(super) shares_a_disk: bool,
 }
@@ -59,13 +61,16 @@ impl Domain {
         let parts = root.children().filter(|it| ["os", "devices"].contains(&it.tag_name().name()));
         let mut metadata = child(root, "metadata").into_iter().flat_map(|it| it.children());
         let mark = metadata.clone().find(|it| it.has_tag_name((mark::NAMESPACE, "run")));
+        let found = parts.clone().flat_map(|it| it.descendants()).filter_map(disk);
+        let (snapshots, disks) = found.partition(|it| xml[it.place_of_name.clone()].contains('@'));
         Ok(Domain {
             id: root.attribute("id").filter(|it| it.parse::<u32>().is_ok()).map(Into::into),
             mark: mark.map(Mark::parse).unwrap_or_default(),
             uuid: text("uuid"),
             uuid_of_emulator: emulator.and(text("hwuuid").or(text("uuid"))),
             is_post_copy: metadata.any(|it| it.has_tag_name((NAMESPACE, "post-copy"))),
-            disks: parts.clone().flat_map(|it| it.descendants()).filter_map(disk).collect(),
+            disks,
+            snapshots,
             shares_a_disk: parts.flat_map(|it| it.children()).any(|it| {
                 it.has_tag_name("disk")
                     && child(it, "shareable").is_some()
@@ -78,12 +83,13 @@ impl Domain {
 fn disk(source: Node) -> Option<Disk> {
     let is_nbd = source.has_tag_name("source") && source.attribute("protocol") == Some("nbd");
     let name = source.attribute_node("name").filter(|_| is_nbd)?;
-    let export: ExportName = name.value().parse().ok()?;
+    let volume_of_snapshot = name.value().split_once('@').map(|it| it.0);
+    let export: ExportName = volume_of_snapshot.unwrap_or(name.value()).parse().ok()?;
     let within = |tag| source.ancestors().find(|it| it.has_tag_name(tag));
     let is = |flag| within("disk").and_then(|disk| child(disk, flag)).is_some();
     // The writes to a transient disk go to a file. Many overlays may have one base, unless it has a grant.
     let is_base = within("backingStore").is_some() && export.grant.is_none();
-    let usage = if is("readonly") || is("transient") || is_base {
+    let usage = if is("readonly") || is("transient") || is_base || volume_of_snapshot.is_some() {
         Usage::Read
     } else if is("shareable") && export.seat.is_none() {
         Usage::Shareable
@@ -138,6 +144,7 @@ mod tests {
             source("journal") + "<shareable/>",
             source("journal/db1") + "<shareable/>",
             source("not a volume"),
+            source("image@monday"),
             format!("<source file='/f'/><backingStore>{}</backingStore>", source("base")),
             format!("<source file='/f'><dataStore>{}</dataStore></source>", source("data")),
             "<source protocol='rbd' name='pool/image'><host name='h'/></source>".into(),
@@ -145,7 +152,9 @@ mod tests {
         ];
         let disks = disks.map(|disk| format!("<disk>{disk}</disk>")).concat();
         let xml = format!("<domain><name>é</name><devices>{disks}</devices></domain>");
-        let mut found = super::Domain::parse(&xml).unwrap().disks;
+        let domain = super::Domain::parse(&xml).unwrap();
+        let super::Domain { disks: mut found, snapshots, .. } = domain;
+        assert_eq!(Vec::from_iter(snapshots.iter().map(|it| it.export.to_string())), ["image"]);
         assert_eq!(found.len(), 8);
         found.retain(|it| it.usage == super::Usage::Written);
         let found =

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use twinsite_api::KeeperCall;
+use twinsite_api::{Announcement, KeeperCall};
 use twinsite_nbd_client::{Gateway, NeedsTls};
 
 use super::domain::{Disk, Domain, Usage};
@@ -55,6 +55,17 @@ impl Domain {
         self.disks.iter().filter(move |it| resolved(&it.address) == socket)
     }
 
+    /// Its disks there, and then its snapshots.
+    pub(super) fn sources_at(&self, socket: &str) -> impl Iterator<Item = &Disk> + use<'_> {
+        let socket = resolved(socket);
+        self.disks.iter().chain(&self.snapshots).filter(move |it| resolved(&it.address) == socket)
+    }
+
+    fn read_at(&self, socket: &str) -> Vec<String> {
+        let read = self.sources_at(socket).filter(|it| it.usage == Usage::Read);
+        read.map(|it| it.export.to_string()).collect()
+    }
+
     pub(super) fn exports_at(&self, socket: &str, usages: &[Usage]) -> Vec<String> {
         let those = self.disks_at(socket).filter(|it| usages.contains(&it.usage));
         those.map(|it| it.export.to_string()).collect()
@@ -64,7 +75,17 @@ impl Domain {
         KeeperCall::MayStart {
             identity: self.uuid.clone().unwrap_or_default(),
             written: self.exports_at(socket, &[Usage::Written, Usage::Shareable]),
-            read: self.exports_at(socket, &[Usage::Read]),
+            read: self.read_at(socket),
+        }
+    }
+
+    /// It names the written disks of all sockets, since the gateway may have several.
+    pub(super) fn may_resume_at(&self, socket: &str, name: &str) -> KeeperCall {
+        let written = self.disks.iter().filter(|it| it.usage != Usage::Read);
+        KeeperCall::MayResume {
+            guest: Announcement::guest_at(name, socket),
+            written: written.map(|it| it.export.to_string()).collect(),
+            read: self.read_at(socket),
         }
     }
 }

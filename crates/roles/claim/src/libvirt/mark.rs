@@ -1,4 +1,4 @@
-//! Marks each run of a guest with its grants, so that its memory says where it has run.
+//! Marks each run of a guest with its grants and its id, so that its memory says where it has run.
 //!
 //! The mark is an element of the live definition's `<metadata>`, which libvirt puts into every saved image and
 //! sends with every migration. On arrival it becomes the name of the run that the new one follows.
@@ -22,7 +22,7 @@ const ATTEMPTS_MAX: usize = 2880;
 pub(super) struct Mark {
     /// Where the XML has it.
     pub(super) place: Option<Range<usize>>,
-    /// Those of the run that has this definition, once it has been marked.
+    /// Those of the run that has this definition, once it has been marked. One word may be the run's id.
     pub(super) grants: Vec<String>,
     /// Those of the run whose memory it has, until then.
     pub(super) follows: Vec<String>,
@@ -32,7 +32,7 @@ impl Mark {
     pub(super) fn parse(element: Node) -> Mark {
         let list = |name| {
             let words = element.attribute(name).unwrap_or_default().split_whitespace();
-            words.filter(|it| is_grant(it)).map(String::from).collect()
+            words.filter(|it| is_grant(it) || is_run(it)).map(String::from).collect()
         };
         Mark { place: Some(element.range()), grants: list("grants"), follows: list("follows") }
     }
@@ -40,6 +40,10 @@ impl Mark {
 
 fn is_grant(word: &str) -> bool {
     format!("v~{word}").parse::<twinsite_api::ExportName>().is_ok()
+}
+
+fn is_run(word: &str) -> bool {
+    word.strip_prefix("run-").is_some_and(|it| u64::from_str_radix(it, 16).is_ok())
 }
 
 /// The element of a run that has yet to begin.

@@ -114,6 +114,7 @@ impl<'a> Guest<'a> {
     }
 
     fn migrate(&self) -> anyhow::Result<()> {
+        self.note_boot_is_over();
         self.announce(GuestStep::Expect, None, &[])?;
         self.print_renamed(|disk| {
             if self.is_local(disk) {
@@ -138,6 +139,7 @@ impl<'a> Guest<'a> {
     }
 
     fn release(&self) -> anyhow::Result<()> {
+        self.note_boot_is_over();
         let ending = match self.args.more.get(1).filter(|it| *it != "-") {
             Some(reason) => ending::of_reason(reason),
             None => ending::of_last_process(&self.log()),

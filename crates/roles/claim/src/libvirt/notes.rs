@@ -1,6 +1,7 @@
 //! What the hook and the keeper remember of a guest until the machine restarts: an empty file for each fact.
 
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fs, io};
 
 /// The keeper makes it, before libvirt starts.
@@ -14,7 +15,7 @@ const AUTOSTART_BEGUN: &str = "/run/libvirt/qemu/autostarted";
 
 #[derive(Clone, Copy)]
 pub(super) enum Note {
-    /// libvirt has made its one attempt to start the guest at boot.
+    /// libvirt has made its one attempt to start the guest at boot, or has had the guest here since.
     Tried,
     /// That start has been put off, for the keeper to make.
     Due,
@@ -66,7 +67,19 @@ pub(super) fn have_keeper() -> bool {
 
 /// Whether the guest was marked for autostart when libvirt first ran in this boot, and still is.
 pub(super) fn starts_at_boot(guest: &str) -> bool {
-    let made = |path: &Path| path.symlink_metadata().and_then(|it| it.modified()).ok();
-    let link = Path::new(AUTOSTART_LINKS).join(format!("{guest}.xml"));
-    made(&link).zip(made(AUTOSTART_BEGUN.as_ref())).is_some_and(|(link, begun)| link <= begun)
+    // A link from the future was made before the clock went back, as it may at a boot.
+    let times = made(&link_of(guest)).zip(made(AUTOSTART_BEGUN.as_ref()));
+    times.is_some_and(|(link, begun)| link <= begun || link > SystemTime::now())
+}
+
+pub(super) fn has_autostart(guest: &str) -> bool {
+    made(&link_of(guest)).is_some()
+}
+
+fn link_of(guest: &str) -> PathBuf {
+    Path::new(AUTOSTART_LINKS).join(format!("{guest}.xml"))
+}
+
+fn made(path: &Path) -> Option<SystemTime> {
+    path.symlink_metadata().and_then(|it| it.modified()).ok()
 }

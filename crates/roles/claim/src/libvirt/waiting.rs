@@ -26,7 +26,8 @@ impl Guest<'_> {
             return self.await_service(false);
         }
         Note::Tried.set(guest).context("cannot note its start")?;
-        for socket in self.sockets.values().filter(|it| self.domain.disks_at(it).next().is_some()) {
+        for socket in self.sockets.values().filter(|it| self.domain.sources_at(it).next().is_some())
+        {
             let call = self.domain.may_start_at(socket);
             if !matches!(self.args.dialler.ask(socket, &call, UNATTENDED_WAIT), Ok(Verdict::None)) {
                 Note::Due.set(guest).context("cannot note that its start is due")?;
@@ -37,6 +38,13 @@ impl Guest<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A keeper that was started after libvirt has no note of the start at boot. Without one there is no folder.
+    pub(super) fn note_boot_is_over(&self) {
+        if notes::has_autostart(&self.args.guest) {
+            let _ = Note::Tried.set(&self.args.guest);
+        }
     }
 
     pub(super) fn await_gateways(&self) -> anyhow::Result<()> {

@@ -349,3 +349,30 @@ fn without_the_hook_only_a_destination_may_read_a_header_while_its_source_writes
     drop(source);
     assert_eq!((second.writes(), destination.writes()), (vec![false], vec![true]));
 }
+
+#[test]
+fn a_second_start_takes_a_shareable_disk_whose_volume_is_not_shared() {
+    let lab = lab_with_disks();
+    let [a, b] =
+        at_both_sites(&lab, &DISKS[..2]).map(|it| it.with("</disk>", "<shareable/></disk>"));
+    let mut old = a.start();
+    assert_eq!(old.writes(), [true; 2]);
+    let mut new = b.start();
+    assert_eq!((old.writes(), new.writes()), (vec![false; 2], vec![true; 2]));
+}
+
+#[test]
+fn a_plugged_disk_goes_to_the_latest_run_and_an_older_one_cannot_take_it_back() {
+    let lab = lab_with_disks();
+    let [a, b] = at_both_sites(&lab, &DISKS[..1]);
+    let mut old = a.start();
+    old.plug("w");
+    assert_eq!(old.writes(), [true; 2]);
+    let mut new = b.start();
+    new.plug("w");
+    assert_eq!((old.writes(), new.writes()), (vec![false; 2], vec![true; 2]));
+
+    old.disks.drain(..).for_each(disconnect);
+    DISKS[..2].iter().for_each(|it| old.plug(it));
+    assert_eq!((new.writes(), old.writes()), (vec![true; 2], vec![false; 2]));
+}

@@ -124,7 +124,7 @@ fn a_guest_locks_a_disk_by_opening_it_and_goes_on_under_the_claim_of_its_first_u
 fn a_guests_read_only_disk_takes_no_lock_and_can_be_flushed_whoever_writes_it() {
     let mut fixture = Fixture::new(Access::Auto);
     let reader =
-        fixture.open_as(Role::Guest, Profile { guest: GUEST, is_reader: true, rereads: false });
+        fixture.open_as(Role::Guest, Profile { guest: GUEST, is_reader: true, ..Profile::PLAIN });
     let writer = fixture.connect(NEW_PROCESS);
     assert_eq!((fixture.write(writer), fixture.request(reader, HostRequest::Flush)), (DONE, DONE));
 }

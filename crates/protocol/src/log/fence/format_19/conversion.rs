@@ -35,6 +35,7 @@ impl From<Seat> for seat::Seat {
             last_write,
             given_up,
             unmarked_save: None,
+            saved: None,
             holder,
             line,
             absent_with: None,
@@ -57,6 +58,7 @@ impl Occupant {
             cleared,
             is_plugged,
             ending: None,
+            run: None,
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Who may displace whom, where the models do not reach.
 
 use super::*;
-use crate::types::fence::{ClaimKind, Ending, GuestId, Newcomer, Owner, SeatRequest};
+use crate::types::fence::{
+    ClaimKind, ClaimTerms, Ending, GuestId, Newcomer, Owner, Plug, RunId, SeatRequest,
+};
 
 const OURS: GuestId = GuestId(1);
 const HERE: GatewayId = GatewayId(1);
@@ -36,12 +38,13 @@ fn an_idle_process_is_displaced_only_once_its_gateway_is_silent() {
 }
 
 #[test]
-fn an_unattended_start_displaces_its_former_self_only_once_that_is_lost() {
+fn an_unattended_start_displaces_its_former_self_only_once_that_is_lost_at_its_own_machine() {
     let (mut shard, mut former) = with_guest(Shard::new(Access::Auto));
     let beside_it = Process::claim(&mut shard, THERE, ClaimKind::Unattended, OURS, Some(former));
     assert_eq!(beside_it.map(drop), LOCKED);
     former.write(&mut shard, None).unwrap();
-    claim(&mut shard, THERE, ClaimKind::Unattended).unwrap();
+    assert_eq!(claim(&mut shard, THERE, ClaimKind::Unattended).map(drop), LOCKED);
+    claim(&mut shard, HERE, ClaimKind::Unattended).unwrap();
     assert_eq!(former.write(&mut shard, None), Err(Fenced::Replaced.into()));
 }
 
@@ -105,7 +108,9 @@ fn memory_is_restored_after_a_foreign_write_or_a_promotion_only_on_the_operators
             assert_eq!(claim(&mut shard, HERE, RESTORE).err(), Some(Fenced::Stale.into()));
             opened.leave(&mut shard);
         }
-        shard.claim(&local(), false).unwrap();
+        let claimed = shard.claim(&local(), false).unwrap();
+        assert_eq!(claim(&mut shard, HERE, RESTORE).err(), Some(Fenced::Stale.into()));
+        release(&mut shard, &[claimed]);
         Process::plug(&mut shard, THERE, OURS);
         claim(&mut shard, THERE, RESTORE).unwrap();
     }
@@ -138,7 +143,7 @@ fn a_machine_that_has_forgotten_its_save_does_not_pass_it_for_a_later_one_elsewh
 #[test]
 fn a_trial_changes_nothing() {
     let (mut shard, mut guest) = with_guest(Shard::new(Access::Auto));
-    let terms = crate::types::fence::ClaimTerms { is_trial: true, ..Default::default() };
+    let terms = ClaimTerms { is_trial: true, ..Default::default() };
     let since = GrantId { number: shard.now(), ..guest.grant };
     shard
         .change(FenceChange::Acquire { applicant: local(), terms, since, waited_since: None })
@@ -351,9 +356,9 @@ fn a_replaced_guest_is_not_migrated_although_it_sends_no_flush() {
 
 #[test]
 fn a_disk_that_has_been_plugged_in_again_moves_with_its_guest() {
-    let (mut shard, mut guest) = with_guest(Shard::new(Access::Auto));
-    guest.leave(&mut shard);
-    let mut again = Process::plug(&mut shard, HERE, OURS);
+    let (mut shard, guest) = with_guest(Shard::new(Access::Auto));
+    let mut again = guest;
+    again.replug(&mut shard);
     again.write(&mut shard, None).unwrap();
     guest.successor(THERE).acquire(&mut shard.clone(), HANDOVER, None).unwrap();
     again.end(&mut shard, Ending::SavedWithMark);
@@ -386,4 +391,65 @@ fn a_lock_that_names_no_guest_yields_to_none_while_its_gateway_is_away() {
         assert_eq!(another.map(drop), LOCKED);
         assert_eq!(claim(&mut shard, THERE, ClaimKind::Start).is_ok(), has_answered);
     }
+}
+
+fn plug(shard: &mut Shard, at: GatewayId, run: u64, is_latest: bool) -> Process {
+    Process::plug_into(shard, at, OURS, Plug { run: Some(RunId(run)), is_latest })
+}
+
+#[test]
+fn a_refused_restore_leaves_the_lock_of_a_running_guest_at_any_machine() {
+    for (at, is_trial) in [(HERE, true), (HERE, false), (THERE, true), (THERE, false)] {
+        let mut shard = Shard::new(Access::Auto);
+        let mut guest = plug(&mut shard, HERE, 1, true);
+        let terms = ClaimTerms { kind: RESTORE, guest: Some(OURS), is_trial, ..Default::default() };
+        let since = GrantId { number: shard.now(), ..guest.grant };
+        shard.gateway = at;
+        let restore = FenceChange::Acquire { applicant: local(), terms, since, waited_since: None };
+        assert_eq!(shard.change(restore), Err(Fenced::Stale.into()));
+        assert_eq!(Process::start(&mut shard, THERE).write(&mut shard, None), LOCKED);
+        assert_eq!(guest.write(&mut shard, None), Ok(()));
+    }
+}
+
+#[test]
+fn only_the_latest_run_takes_a_plugged_disk_and_only_from_its_own_guest() {
+    let (mut shard, mut former) = with_guest(Shard::new(Access::Auto));
+    let latest = Plug { run: Some(RunId(1)), is_latest: true };
+    let another = Process::plug_into(&mut shard, THERE, GuestId(2), latest);
+    for mut refused in [another, plug(&mut shard, THERE, 2, false)] {
+        assert_eq!(refused.write(&mut shard, Some(former)), LOCKED);
+    }
+    let mut guest = plug(&mut shard, THERE, 3, true);
+    assert_eq!(former.write(&mut shard, None), Err(Fenced::Replaced.into()));
+    assert_eq!(guest.write(&mut shard, None), Ok(()));
+}
+
+#[test]
+fn a_claim_spoils_no_saved_memory_until_the_volume_changes() {
+    let changes: [fn(&mut Shard); 2] =
+        [Shard::begin_era, |it| Process::start(it, HERE).write(it, None).unwrap()];
+    for change in changes {
+        let (mut shard, guest) = with_guest(Shard::new(Access::Auto));
+        guest.end(&mut shard, Ending::SavedWithMark);
+        shard.claim(&local(), false).unwrap();
+        let restore =
+            |shard: &Shard| guest.successor(THERE).acquire(&mut shard.clone(), RESTORE, None);
+        restore(&shard).unwrap();
+        change(&mut shard);
+        assert_eq!(restore(&shard).err(), Some(Fenced::Stale.into()));
+    }
+}
+
+#[test]
+fn at_version_20_a_claim_vouches_for_memory() {
+    at_version(
+        Version::TAGGED,
+        &[|| {
+            let (mut shard, guest) = with_guest(Shard::new(Access::Auto));
+            guest.end(&mut shard, Ending::Stopped);
+            shard.claim(&local(), false).unwrap();
+            assert!(is_restored(&shard));
+        }],
+    );
 }

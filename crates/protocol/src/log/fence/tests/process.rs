@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::types::fence::{
-    ClaimKind, ClaimTerms, Ending, GuestId, Memory, Newcomer, Reach, SeatRequest,
+    ClaimKind, ClaimTerms, Ending, GuestId, Memory, Newcomer, Plug, Reach, RunId, SeatRequest,
 };
 use crate::types::ids::Site;
 
@@ -14,7 +14,12 @@ pub(in crate::log) struct Process {
     pub(super) reach: Reach,
     guest: Option<GuestId>,
     memory: Memory,
+    /// A guest has one once it has claimed a disk.
+    run: Option<RunId>,
+    follows: Option<RunId>,
     has_claimed: bool,
+    /// The grant that its mark has for the disk.
+    marked: Option<GrantId>,
     first_use: Option<Index>,
     token: Option<FencingToken>,
 }
@@ -23,7 +28,21 @@ impl Process {
     fn new(gateway: GatewayId, grant: GrantId, guest: Option<GuestId>) -> Process {
         let reach = Reach { site: Site::A, served_since: Some(Index(0)) };
         let (seat, memory, has_claimed, first_use, token) = Default::default();
-        Process { gateway, grant, seat, reach, guest, memory, has_claimed, first_use, token }
+        let (run, follows, marked) = (None, None, None);
+        Process {
+            gateway,
+            grant,
+            seat,
+            reach,
+            guest,
+            memory,
+            run,
+            follows,
+            marked,
+            has_claimed,
+            first_use,
+            token,
+        }
     }
 
     fn applicant(&self) -> Applicant {
@@ -37,11 +56,28 @@ impl Process {
     }
 
     pub(in crate::log) fn plug(shard: &mut Shard, gateway: GatewayId, guest: GuestId) -> Process {
+        Process::plug_into(shard, gateway, guest, Plug::default())
+    }
+
+    pub(in crate::log) fn plug_into(
+        shard: &mut Shard,
+        gateway: GatewayId,
+        guest: GuestId,
+        plug: Plug,
+    ) -> Process {
         shard.gateway = gateway;
-        let join = FenceChange::Join { applicant: local(), born: None, guest };
+        let join = FenceChange::Join { applicant: local(), born: None, guest, plug };
         let grant = shard.change(join).unwrap();
         let token = Some(local().token(grant, grant.number, WriterStamp::default()));
-        Process { token, ..Process::new(gateway, grant, Some(guest)) }
+        Process { token, run: plug.run, ..Process::new(gateway, grant, Some(guest)) }
+    }
+
+    /// Its guest gives the disk up, and is given it again. The mark stays as it is.
+    pub(in crate::log) fn replug(&mut self, shard: &mut Shard) {
+        self.leave(shard);
+        let plug = Plug { run: self.run, is_latest: true };
+        let again = Process::plug_into(shard, self.gateway, self.guest.unwrap(), plug);
+        *self = Process { marked: self.marked, ..again };
     }
 
     /// The gateway of the one that is `present` answers for it during any wait.
@@ -68,8 +104,8 @@ impl Process {
 
     /// The same, with its memory and the mark in that.
     pub(in crate::log) fn successor(self, gateway: GatewayId) -> Process {
-        let memory = if self.has_claimed { Memory::Of(self.grant) } else { Memory::Plugged };
-        Process { memory, ..self.twin(gateway) }
+        let memory = self.marked.map_or(Memory::Plugged, Memory::Of);
+        Process { memory, follows: self.run, ..self.twin(gateway) }
     }
 
     pub(in crate::log) fn acquire(
@@ -84,6 +120,7 @@ impl Process {
             locks: true,
             is_trial: false,
             memory: self.memory,
+            follows: self.follows,
         };
         let since = GrantId { era: shard.log.end().view.era, number: shard.now() };
         self.grant = self.contend(shard, present, |waited_since| FenceChange::Acquire {
@@ -92,7 +129,8 @@ impl Process {
             since,
             waited_since,
         })?;
-        self.has_claimed = true;
+        (self.has_claimed, self.marked) = (true, Some(self.grant));
+        self.run = (shard.log.version() >= Version::FACTS).then_some(RunId(self.grant.number.0));
         self.connect(shard);
         Ok(self)
     }
@@ -144,8 +182,13 @@ impl Process {
     ) -> Result<(), Failure> {
         let (token, first_use) = (self.connect(shard), *self.first_use.get_or_insert(shard.now()));
         let (guest, locks) = (self.guest, self.guest.is_some());
-        let newcomer =
-            (!self.has_claimed).then(|| Newcomer { guest, locks, first_use, ..Default::default() });
+        let newcomer = (!self.has_claimed).then(|| Newcomer {
+            guest,
+            locks,
+            first_use,
+            run: self.run,
+            ..Default::default()
+        });
         let verdict = self.contend(shard, present, |waited_since| {
             let (newcomer, reach) = (newcomer.clone(), Some(self.reach));
             let request = SeatRequest { newcomer, was_quiet: true, waited_since, reach };

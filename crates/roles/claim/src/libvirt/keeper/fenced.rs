@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use anyhow::ensure;
-use twinsite_api::{Announcement, ExportName, GuestTrouble, KeeperCall, Name, Verdict};
+use twinsite_api::{ExportName, GuestTrouble, Name, Verdict};
 
 use super::virsh::{State, Virsh};
 use super::{ANSWER_WAIT, Args, ROUND};
@@ -17,7 +17,7 @@ pub(super) fn destroy(args: &Args, volumes: &[Name]) -> anyhow::Result<()> {
         if known.sizes.keys().any(is_meant)
             && let Some(guest) = Virsh::find(&name)?
             && guest.state()? != State::ShutOff
-            && is_fenced(args, &name)?
+            && is_fenced(args, &name, &guest)?
         {
             guest.run("destroy", &[])?;
             tracing::info!("destroyed guest {name}, which has been fenced");
@@ -26,8 +26,8 @@ pub(super) fn destroy(args: &Args, volumes: &[Name]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn is_fenced(args: &Args, name: &str) -> anyhow::Result<bool> {
-    let call = KeeperCall::MayResume { guest: Announcement::guest_at(name, &args.gateway) };
+fn is_fenced(args: &Args, name: &str, guest: &Virsh) -> anyhow::Result<bool> {
+    let call = guest.domain()?.may_resume_at(&args.gateway, name);
     let began = Instant::now();
     loop {
         match args.ask::<Verdict>(&call)?.map(|it| it.trouble) {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use twinsite_api::{GuestTrouble, KeeperCall, Obstacle, Verdict};
+use twinsite_api::{GuestTrouble, Obstacle, Verdict};
 
 use super::Ward;
 use super::virsh::{State, Virsh};
+use crate::libvirt::domain::Domain;
 
 /// How often a guest is resumed at once for one disk. Without `<reconnect>`, QEMU fails a request or two
 /// after its gateway is back.
@@ -45,7 +46,9 @@ impl Ward {
         let verdict = match guest.state()? {
             State::PausedByError => self.try_to_resume(guest)?,
             State::ShutOff => None,
-            _ if was_refused => self.may_resume()?.filter(|it| it.trouble == GuestTrouble::Fenced),
+            _ if was_refused => {
+                self.may_resume(&guest.domain()?)?.filter(|it| it.trouble == GuestTrouble::Fenced)
+            }
             _ => None,
         };
         match verdict.as_ref().map(|it| it.trouble) {
@@ -57,13 +60,13 @@ impl Ward {
         Ok(())
     }
 
-    fn may_resume(&self) -> anyhow::Result<Verdict> {
-        self.args.ask(&KeeperCall::MayResume { guest: self.name_at_gateway() })
+    fn may_resume(&self, domain: &Domain) -> anyhow::Result<Verdict> {
+        self.args.ask(&domain.may_resume_at(&self.args.gateway, &self.name))
     }
 
     fn try_to_resume(&mut self, guest: &Virsh) -> anyhow::Result<Verdict> {
         let (domain, failed) = (guest.domain()?, guest.failed_disks()?);
-        let ours = Vec::from_iter(domain.disks_at(&self.args.gateway));
+        let ours = Vec::from_iter(domain.sources_at(&self.args.gateway));
         let has_failed =
             |target: &Option<String>| target.as_ref().is_some_and(|it| failed.contains(it));
         let named = ours.iter().find(|it| has_failed(&it.target)).or(ours.first());
@@ -75,10 +78,11 @@ impl Ward {
         drop(reported);
 
         let is_ours = |target| ours.iter().any(|it| it.target.as_ref() == Some(target));
-        let is_explained =
-            !failed.is_empty() && failed.iter().all(is_ours) && ours.len() == domain.disks.len();
+        let is_explained = !failed.is_empty()
+            && failed.iter().all(is_ours)
+            && ours.len() == domain.disks.len() + domain.snapshots.len();
         let objections = [
-            self.may_resume()?,
+            self.may_resume(&domain)?,
             domain.shares_a_disk.then(|| obstacle(GuestTrouble::Shared)),
             (!is_explained).then(|| obstacle(GuestTrouble::Failing)),
         ];

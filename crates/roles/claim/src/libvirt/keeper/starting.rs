@@ -11,7 +11,7 @@ const FAILURES_MAX: u32 = 3;
 
 impl Ward {
     pub(super) fn start(&mut self, guest: &Virsh) -> anyhow::Result<()> {
-        if !notes::starts_at_boot(&self.name) {
+        if !notes::has_autostart(&self.name) {
             self.give_up("it is no longer marked for autostart");
             return Ok(());
         }
@@ -21,7 +21,7 @@ impl Ward {
         }
         let domain = guest.domain()?;
         let unstarted = |volume| Some(Obstacle { trouble: GuestTrouble::Unstarted, volume });
-        let first = domain.disks_at(&self.args.gateway).next();
+        let first = domain.sources_at(&self.args.gateway).next();
         self.report(unstarted(first.map(|it| it.export.volume.clone())));
         match self.args.ask::<Verdict>(&domain.may_start_at(&self.args.gateway))? {
             Some(Obstacle { trouble: GuestTrouble::Fenced, .. }) => {
@@ -29,7 +29,7 @@ impl Ward {
             }
             Some(_) => {}
             None if self.failed_starts == FAILURES_MAX => self.give_up("its starts keep failing"),
-            None if Note::Due.is_set(&self.name) && notes::starts_at_boot(&self.name) => {
+            None if Note::Due.is_set(&self.name) && notes::has_autostart(&self.name) => {
                 guest.run("start", &[]).inspect_err(|_| self.failed_starts += 1)?;
                 Note::Due.clear(&self.name);
                 tracing::info!("started guest {}, whose volumes serve now", self.name);

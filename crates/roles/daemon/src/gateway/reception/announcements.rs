@@ -6,8 +6,7 @@
 use tokio::task::spawn_local;
 use twinsite_api::{Announcement, AnnouncementAnswer, ExportName, GuestStep};
 use twinsite_nbd::{Caller, Origin, Process, Refusal};
-use twinsite_protocol::types::fence::{Grant, Role};
-use twinsite_protocol::types::version::Version;
+use twinsite_protocol::types::fence::{Grant, Role, RunId};
 
 use super::Reception;
 use super::handshake::unrecorded;
@@ -16,7 +15,7 @@ use crate::gateway::records::{Disk, Guest};
 /// The most bytes in a guest's names and uuids together.
 const NAMES_MAX: usize = 2048;
 
-/// The most grants in a guest's mark.
+/// The most words in a guest's mark.
 const MARK_MAX: usize = 1024;
 
 impl Reception {
@@ -77,12 +76,14 @@ impl Reception {
         Ok(serde_json::to_string(&AnnouncementAnswer::new(mark)).expect("it has only strings"))
     }
 
-    /// The grants that have been claimed for a guest. A log of version 19 may not list them as they are.
+    /// The grants that have been claimed for a guest, and its run.
     fn mark_of(&self, process: Process) -> Vec<String> {
         let records = self.records().of(process).into_values();
-        let has_owners = self.in_force.get() >= Version::TAGGED;
-        let claimed = records.filter(|it| it.role == Role::Claimed && has_owners);
-        claimed.map(|it| it.grant.to_string()).collect()
+        let claimed = records.filter(|it| it.role == Role::Claimed);
+        let mut mark = Vec::from_iter(claimed.map(|it| it.grant.to_string()));
+        let run = self.records().guests().of(process).find_map(|it| it.run);
+        mark.extend(run.filter(|_| !mark.is_empty()).map(|it| it.to_string()));
+        mark
     }
 
     /// Gives the guest a seat on each shared volume that it writes.
@@ -96,19 +97,18 @@ impl Reception {
         let names = announcement.written.iter().chain(&announcement.shareable);
         // The name of a seat must be known to whichever process comes.
         let names = names.filter(|_| announcement.uuid.is_some());
-        for name in self.shared_among(names, caller.host).await? {
-            guest.disks.insert(name.clone(), Disk::Named);
-            guest.seated.insert(name);
-        }
+        guest.seated.extend(self.shared_among(names, caller.host).await?);
         Ok(guest)
     }
 
     async fn prepare(&self, mut guest: Guest, caller: Caller<'_>) -> Result<(), Refusal> {
         let kind = guest.claim_kind();
-        let seats = self.seats_of(std::slice::from_ref(&guest), caller.host).await?;
         if guest.can_be_recognised() {
+            // It may yet turn out to be a start, whose definition has the mark of some old run.
+            let seats = self.seats_of(&[guest.without_mark()], caller.host).await?;
             self.try_claims(&seats, guest.id(), kind).await?;
         } else {
+            let seats = self.seats_of(std::slice::from_ref(&guest), caller.host).await?;
             for (seat, grant) in seats.iter().zip(self.claim_all(&seats, guest.id(), kind).await?) {
                 let disk = grant.map_or(Disk::Unclaimed, Disk::Claimed);
                 guest.disks.extend(seat.names.iter().map(|name| (name.clone(), disk)));
@@ -124,6 +124,6 @@ fn is_valid(it: &Announcement) -> bool {
     let mut exports = it.written.iter().chain(&it.others).chain(&it.shareable);
     texts.map(String::len).sum::<usize>() <= NAMES_MAX
         && it.mark.len() <= MARK_MAX
-        && it.mark.iter().all(|it| it.parse::<Grant>().is_ok())
+        && it.mark.iter().all(|it| it.parse::<Grant>().is_ok() || RunId::parse(it).is_some())
         && exports.all(|it| it.parse::<ExportName>().is_ok())
 }

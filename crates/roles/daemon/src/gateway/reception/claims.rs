@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tokio::task::{JoinSet, spawn_local};
-use twinsite_nbd::{Caller, Origin, Refusal};
+use twinsite_nbd::{Caller, Origin, Process, Refusal};
 use twinsite_protocol::gateway::Identity;
-use twinsite_protocol::types::fence::{ClaimKind, ClaimTerms, Fenced, Grant, GuestId, Memory};
+use twinsite_protocol::types::fence::{
+    ClaimKind, ClaimTerms, Fenced, Grant, GuestId, Memory, Role, RunId,
+};
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::version::Version;
 
@@ -25,11 +27,12 @@ pub(super) struct Wanted {
     pub(super) seat: Option<String>,
     pub(super) names: Vec<String>,
     memory: Memory,
+    follows: Option<RunId>,
 }
 
 impl Wanted {
     fn claim(&self, terms: ClaimTerms) -> Identity {
-        let terms = ClaimTerms { memory: self.memory, ..terms };
+        let terms = ClaimTerms { memory: self.memory, follows: self.follows, ..terms };
         Identity::Claim { seat: self.seat.clone(), terms, is_remote: false }
     }
 
@@ -53,13 +56,41 @@ impl Reception {
             let those = mark.iter().filter(|it| it.volume == seat.target.address.volume);
             those.map(|it| it.id).max()
         };
-        // A mark says nothing unless it names one of the disks.
-        if seats.iter().any(|it| grant_for(it).is_some()) {
-            seats
-                .iter_mut()
-                .for_each(|it| it.memory = grant_for(it).map_or(Memory::Plugged, Memory::Of));
+        let follows = guests.iter().find_map(|it| it.follows);
+        let is_handover = guests.iter().any(|it| it.claim_kind().is_handover());
+        // A migration may take the guest to new volumes, of which its mark says nothing.
+        if seats.iter().any(|it| grant_for(it).is_some()) || follows.is_some() && !is_handover {
+            for seat in &mut seats {
+                // A run that has no id may have had a shareable disk without any place in its log.
+                let is_shareable = |it: &Guest| it.shareable.contains(&seat.names[0]);
+                let may_be_unlisted =
+                    follows.is_none() && is_handover && guests.iter().any(is_shareable);
+                let unnamed = if may_be_unlisted { Memory::Unmarked } else { Memory::Plugged };
+                (seat.memory, seat.follows) =
+                    (grant_for(seat).map_or(unnamed, Memory::Of), follows);
+            }
         }
         Ok(seats)
+    }
+
+    /// Whether the logs still list this run of a guest: on the claimed disks that it has, or else on those that
+    /// it has had. Only such a run could be migrated.
+    pub(super) async fn is_latest_run(
+        &self,
+        guest: &Guest,
+        process: Process,
+        host: Option<&str>,
+    ) -> bool {
+        let records = self.records().of(process).into_iter();
+        let claimed = records.filter(|it| it.1.role == Role::Claimed).map(|it| (it.0, it.1.grant));
+        let claims = Some(BTreeMap::from_iter(claimed)).filter(|it| !it.is_empty());
+        let claims = claims.unwrap_or_else(|| guest.claims.clone());
+        let names = claims.keys().map(|it| (it, guest.seat_on(it)));
+        let Ok(mut seats) = self.resolve_all(names, host).await else { return false };
+        for seat in &mut seats {
+            (seat.memory, seat.follows) = (Memory::Of(claims[&seat.names[0]].id), guest.run);
+        }
+        self.try_claims(&seats, guest.id(), ClaimKind::Handover).await.is_ok()
     }
 
     async fn resolve_all(
@@ -71,8 +102,13 @@ impl Reception {
         for (text, given) in names {
             let (name, target) = self.resolve(text, caller).await.map_err(|it| it.about(text))?;
             let seat = seat_of(&name).or(given);
-            let new =
-                Wanted { target, seat: seat.clone(), names: Vec::new(), memory: Memory::Unmarked };
+            let new = Wanted {
+                target,
+                seat: seat.clone(),
+                names: Vec::new(),
+                memory: Memory::Unmarked,
+                follows: None,
+            };
             seats.entry((name.volume, seat)).or_insert(new).names.push(text.clone());
         }
         Ok(seats.into_values().collect())

@@ -111,7 +111,12 @@ impl Reception {
         if spawn_blocking(move || process.has_ended()).await.unwrap_or_default() {
             for export in last_word.written.into_iter().chain(last_word.shareable) {
                 let key = (process, export);
-                if let Some(record) = self.records().last(&key) {
+                // A restart of the gateway forgets the disks that the guest has closed.
+                let claimed = guest
+                    .claims
+                    .get(&key.1)
+                    .map(|it| ProcessRecord::new(*it, false, Role::Claimed));
+                if let Some(record) = self.records().last(&key).or(claimed) {
                     self.report_end(key, record, Some(ending)).await;
                 }
             }

@@ -4,13 +4,15 @@
 //! disks are claimed when it first uses one, or when libvirt says that it has started. One that brings its
 //! memory along displaces nobody, so its disks are claimed before it opens any.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use tokio::task::{spawn_blocking, spawn_local};
 use twinsite_api::ExportName;
 use twinsite_nbd::{Process, Refusal};
 use twinsite_protocol::gateway::Identity;
-use twinsite_protocol::types::fence::{Grant, GuestId, ProcessRecord, Profile, Role};
+use twinsite_protocol::types::fence::{Grant, GuestId, Plug, ProcessRecord, Profile, Role};
+use twinsite_protocol::types::version::Version;
 
 use super::Reception;
 use super::handshake::{seat_of, unrecorded};
@@ -64,8 +66,10 @@ impl Reception {
         let seats = self.seats_of(&guests, host).await?;
         records.watch(process);
         let grants = self.claim_all(&seats, id, kind).await?;
+        let mut claims = BTreeMap::new();
         for (wanted, grant) in seats.iter().zip(grants) {
             let Some(record) = grant.map(|it| claimed(it, id)) else { continue };
+            claims.insert(wanted.names[0].clone(), record.grant);
             for name in &wanted.names {
                 records.clone().save((process, name.clone()), record).await.map_err(unrecorded)?;
             }
@@ -75,8 +79,9 @@ impl Reception {
                 records.stand_in((process, wanted.names[0].clone()), berth);
             }
         }
+        let run = (self.in_force.get() >= Version::FACTS).then(|| records.run_of(process));
         let done = |guest: &mut Guest| {
-            guest.awaits_claims = false;
+            (guest.awaits_claims, guest.run, guest.claims) = (false, run, claims.clone());
             guest.disks.retain(|name, disk| *disk != Disk::Named || name.contains('~'));
         };
         records.change_guests(|it| it.of_mut(process).for_each(done)).await.map_err(unrecorded)
@@ -115,13 +120,26 @@ impl Reception {
         let process = key.0;
         let rereads = role == Role::Plain
             && spawn_blocking(move || Emulator::reads_early(process)).await.unwrap_or_default();
-        let profile = Profile { guest, is_reader: disk == Some(Disk::Unclaimed), rereads };
+        let is_reader = disk == Some(Disk::Unclaimed);
+        let plug = if is_reader { Plug::default() } else { self.plug_of(process, host).await };
+        let profile = Profile { guest, is_reader, rereads, plug };
         Ok(Some(Identity::NewProcess {
             seat: self.seat_for(key, name),
             is_inherited: false,
             role,
             profile,
         }))
+    }
+
+    /// A guest whose start may still fail has no run yet.
+    async fn plug_of(&self, process: Process, host: Option<&str>) -> Plug {
+        let guest = self.records().guests().of(process).next().cloned();
+        match guest.filter(|it| !it.awaits_claims && self.in_force.get() >= Version::FACTS) {
+            Some(guest) => {
+                Plug { run: guest.run, is_latest: self.is_latest_run(&guest, process, host).await }
+            }
+            None => Plug::default(),
+        }
     }
 
     async fn seat_plugged_disk(

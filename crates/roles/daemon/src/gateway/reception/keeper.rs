@@ -63,7 +63,9 @@ impl Reception {
                 let obstacles = self.obstacles(disks.collect(), caller).await?;
                 json!(Vec::from_iter(obstacles.into_iter().filter_map(|it| it.volume)))
             }
-            KeeperCall::MayResume { guest } => json!(self.may_resume(&guest, caller).await?),
+            KeeperCall::MayResume { guest, written, read } => {
+                json!(self.may_resume(&guest, &written, read, caller).await?)
+            }
             KeeperCall::Disconnect { guest, export } => {
                 self.disconnect(&guest, export, caller).await?;
                 json!(null)
@@ -94,7 +96,14 @@ impl Reception {
         running.ok_or_else(|| Refusal::Other("no guest of that name has a disk here".into()))
     }
 
-    async fn may_resume(&self, name: &str, caller: Caller<'_>) -> Result<Verdict, Refusal> {
+    /// The records also have disks that have been unplugged unnoticed, and do not say which are only read.
+    async fn may_resume(
+        &self,
+        name: &str,
+        written: &[String],
+        read: Vec<String>,
+        caller: Caller<'_>,
+    ) -> Result<Verdict, Refusal> {
         let (guest, process) = self.running_guest(name)?;
         // A log of version 19 does not say in a trial whether its volume is shared.
         if self.in_force.get() < Version::FACTS {
@@ -106,8 +115,9 @@ impl Reception {
             false if guest.awaits_claims || !record.has_grant() => Need::Unclaimed(guest.id()),
             false => Need::Held(process, record),
         };
-        let records = self.records().of(process).into_iter();
+        let records = self.records().of(process).into_iter().filter(|it| written.contains(&it.0));
         let disks = records.map(|(export, record)| (export, need(record)));
+        let disks = disks.chain(read.into_iter().map(|it| (it, Need::Nothing)));
         let verdict = self.judge(disks.collect(), caller).await?;
         match verdict.as_ref().map(|it| it.trouble) {
             Some(GuestTrouble::Paused) => {}
@@ -116,7 +126,7 @@ impl Reception {
         Ok(verdict)
     }
 
-    /// The gravest obstacle at any of the disks. A snapshot has no say.
+    /// The gravest obstacle at any of the disks.
     async fn judge(
         &self,
         disks: Vec<(String, Need)>,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use twinsite_api::{Announcement, GuestEnding};
 use twinsite_nbd::Process;
-use twinsite_protocol::types::fence::{ClaimKind, Grant, GuestId};
+use twinsite_protocol::types::fence::{ClaimKind, Grant, GuestId, RunId};
 
 use super::Key;
 use super::emulator::Emulator;
@@ -52,6 +52,18 @@ pub(in crate::gateway) struct Guest {
     /// The grants of the run that its memory comes from, if any.
     #[serde(default)]
     pub mark: Vec<Grant>,
+    /// That run, if its mark names it.
+    #[serde(default)]
+    pub follows: Option<RunId>,
+    /// Its own, from when its disks were claimed, if version 21 was in force then.
+    #[serde(default)]
+    pub run: Option<RunId>,
+    /// The grants of those claims by the names of the disks, even of those that have been unplugged since.
+    #[serde(default)]
+    pub claims: BTreeMap<String, Grant>,
+    /// The disks that its XML calls shareable.
+    #[serde(default)]
+    pub shareable: BTreeSet<String>,
     /// Whether its process gets its memory from a migration or a file.
     #[serde(default)]
     pub is_incoming: bool,
@@ -68,7 +80,7 @@ pub(in crate::gateway) struct Guest {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(in crate::gateway) enum Disk {
-    /// The guest does not write it, or not alone.
+    /// The guest does not write it, or has no seat on it.
     Unclaimed,
     /// The guest writes it. A grant in the name is left over from an earlier life.
     Named,
@@ -78,9 +90,10 @@ pub(in crate::gateway) enum Disk {
 
 impl Guest {
     pub(in crate::gateway) fn new(announcement: &Announcement, is_handover: bool) -> Guest {
-        let Announcement { guest, uuid, name, identity, written, others, .. } =
+        let Announcement { guest, uuid, name, identity, written, others, shareable, .. } =
             announcement.clone();
         let others = others.into_iter().map(|it| (it, Disk::Unclaimed));
+        let written = written.into_iter().chain(shareable.clone());
         Guest {
             name: guest,
             uuid,
@@ -93,8 +106,12 @@ impl Guest {
             is_incoming: is_handover,
             saved_here: announcement.ending.map(|it| it == GuestEnding::Saved),
             mark: announcement.mark.iter().filter_map(|it| it.parse().ok()).collect(),
+            follows: announcement.mark.iter().find_map(|it| RunId::parse(it)),
+            run: None,
+            claims: BTreeMap::new(),
+            shareable: shareable.into_iter().collect(),
             awaits_claims: true,
-            disks: others.chain(written.into_iter().map(|it| (it, Disk::Named))).collect(),
+            disks: others.chain(written.map(|it| (it, Disk::Named))).collect(),
             seated: BTreeSet::new(),
         }
     }
@@ -113,6 +130,10 @@ impl Guest {
             (true, true) if self.is_post_copy => ClaimKind::PostCopy,
             (true, true) => ClaimKind::Handover,
         }
+    }
+
+    pub(in crate::gateway) fn without_mark(&self) -> Guest {
+        Guest { mark: Vec::new(), follows: None, ..self.clone() }
     }
 
     pub(in crate::gateway) fn restore(&self) -> ClaimKind {

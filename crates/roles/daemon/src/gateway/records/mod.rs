@@ -23,7 +23,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::{spawn_blocking, spawn_local};
 use twinsite_formats::InForce;
 use twinsite_nbd::Process;
-use twinsite_protocol::types::fence::{ProcessRecord, Role};
+use twinsite_protocol::types::fence::{ProcessRecord, Role, RunId};
 
 pub(super) use self::emulator::Emulator;
 use self::file::{Header, Line, Past};
@@ -309,6 +309,10 @@ impl Records {
             spawn_local(save).await??;
         }
         Ok(result)
+    }
+
+    pub(super) fn run_of(&self, process: Process) -> RunId {
+        RunId::of(&self.header.borrow().boot, process.pid, process.started)
     }
 
     pub(super) fn was_refused(&self, process: Process) -> bool {

@@ -212,3 +212,50 @@ fn memory_names_its_run_so_neither_an_older_image_nor_a_fenced_guest_goes_on() {
         b.migration(a).fails_saying("another writer has taken the volume");
     });
 }
+
+#[test]
+fn a_disk_that_has_been_plugged_in_since_the_mark_matches_only_the_memory_of_its_own_run() {
+    with_hypervisors(|lab, a, b| {
+        describe(lab, &disk("v"));
+        a.virsh("create vm.xml").succeeds();
+        a.await_mark();
+        a.virsh("save vm older").succeeds();
+        a.virsh("restore older").succeeds();
+        a.await_mark();
+        let change = |verb: &str, volume| {
+            fs::write(lab.path("disk.xml"), disk(volume)).unwrap();
+            a.virsh(&format!("{verb}-device vm disk.xml")).succeeds();
+            let has_it = || a.virsh("dumpxml vm").succeeds().contains(&format!("sd{volume}"));
+            eventually("libvirt knows", || has_it() == (verb == "attach"));
+        };
+        change("detach", "v");
+        change("attach", "v");
+        assert!(a.io("write", "v"));
+        a.virsh("save vm last").succeeds();
+        b.virsh("restore older").fails_saying("volume release");
+
+        a.virsh("restore last").succeeds();
+        a.await_mark();
+        change("attach", "w");
+        change("detach", "v");
+        assert!(a.io("write", "w"));
+        a.virsh("save vm other-disk").succeeds();
+        b.virsh("restore other-disk").succeeds();
+        assert!(b.io("write", "w"));
+    });
+}
+
+#[test]
+fn an_old_mark_in_a_definition_stops_no_start_after_an_offline_migration() {
+    with_hypervisors(|lab, a, b| {
+        a.virsh("create vm.xml").succeeds();
+        a.await_mark();
+        fs::write(lab.path("copy.xml"), a.virsh("dumpxml vm").succeeds()).unwrap();
+        for command in ["destroy vm", "define copy.xml", "start vm", "destroy vm"] {
+            a.virsh(command).succeeds();
+        }
+        a.virsh(&format!("migrate --offline --persistent vm {}", b.uri())).succeeds();
+        b.virsh("start vm").succeeds();
+        assert_eq!(b.writes(), [true; 2]);
+    });
+}

@@ -175,6 +175,46 @@ fn a_guest_starts_after_a_power_cut_once_the_nodes_are_back_unless_it_runs_elsew
 }
 
 #[test]
+fn a_migration_is_not_taken_for_a_start_at_boot_that_the_keeper_has_missed() {
+    let Some(lab) = &lab_for_hypervisors("") else { return };
+    describe(lab, &(disk("v") + &disk("w")));
+    let a = Hypervisor::start(lab, "a");
+    for command in ["define vm.xml", "autostart vm"] {
+        a.virsh(command).succeeds();
+    }
+    drop(a);
+    let [a, b] = ["a", "b"].map(|site| Hypervisor::start(lab, site));
+    a.await_mark();
+    fs::remove_file(lab.path("a/run/twinsite-libvirt/vm.tried")).unwrap();
+    a.migration(&b).succeeds();
+    b.await_mark();
+    b.migration(&a).succeeds();
+    assert_eq!(a.writes(), [true; 2]);
+}
+
+#[test]
+fn a_paused_guest_is_resumed_although_it_reads_a_disk_that_another_holds() {
+    let Some(lab) = &lab_for_hypervisors("") else { return };
+    lab.connect("a", "v").write(0, &boot_sector()).unwrap();
+    describe(
+        lab,
+        &format!("<disk type='network'>{DRIVER}{}<target dev='vda'/></disk>", source("v")),
+    );
+    let holder = Host::start(lab, Way::Process, "a", "w");
+    let mut connection = holder.connect();
+    connection.write(0, &noise(1, 4096)).unwrap();
+    let b = Hypervisor::start(lab, "b");
+    b.virsh("create vm.xml").succeeds();
+    fs::write(lab.path("disk.xml"), disk("w").replace("</disk>", "<readonly/></disk>")).unwrap();
+    b.virsh("attach-device vm disk.xml").succeeds();
+    await_counting(lab);
+    lab.control("cut a b").succeeds();
+    await_trouble(lab, "b", "paused");
+    lab.control("heal").succeeds();
+    await_counting(lab);
+}
+
+#[test]
 fn a_running_guest_sees_its_disks_grow_and_has_no_error() {
     let Some(lab) = &counting_lab("") else { return };
     lab.admin("volume create other --group g --size 8MiB").succeeds();

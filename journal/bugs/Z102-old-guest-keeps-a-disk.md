@@ -1,0 +1,13 @@
+# Z102: an old guest keeps a plugged or shareable disk
+
+**Found by.** An independent test of guests.
+
+**How it showed.** After a second start the old guest went on writing a disk that both had got by `attach-device`, or that the XML called `<shareable/>`. The new guest could not write it. If the old guest had been lost with its machine, its lock also outlasted the new one's migration.
+
+**Cause.** Only the disks that a guest alone writes were claimed at a start. Any other came to its seat as a newcomer, for which the guest's former self was another writer.
+
+**Fix.** A shareable disk is claimed like any other. A plugged disk takes the seat from the guest's former selves, once the gateway has found that the logs of the guest's other disks still list this run.
+
+**Test.** `a_second_start_takes_a_shareable_disk_whose_volume_is_not_shared`, `a_plugged_disk_goes_to_the_latest_run_and_an_older_one_cannot_take_it_back`, and the step `StartAndPlug` in `fence/lives.rs`.
+
+**Cost.** Plugging in a disk takes a trial in the log of each other disk. Two guests can no longer have one shareable disk whose volume is not shared.
