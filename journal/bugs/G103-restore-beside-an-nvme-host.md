@@ -8,6 +8,6 @@
 
 **Fix.** The volume's record says that it is a draft, as for [L102](L102-half-a-disk-under-a-name.md). Until version 21 is in force, both forms of the name count.
 
-**Test.** `a_host_that_gets_every_new_volume_gets_a_copy_once_that_is_whole` now also restores a backup.
+**Test.** `a_host_is_not_offered_a_volume_that_is_being_restored`.
 
 **Cost.** None.

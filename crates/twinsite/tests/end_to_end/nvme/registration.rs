@@ -135,6 +135,34 @@ fn a_host_that_gets_every_new_volume_gets_a_copy_once_that_is_whole() {
 }
 
 #[test]
+fn a_host_is_not_offered_a_volume_that_is_being_restored() {
+    // With one lane, all the volumes are in one subsystem.
+    let lab = Lab::up("--lanes 1");
+    lab.add_volume("v", "g", "a", "64MiB");
+    lab.fill("a", "v", 0, 64 * MIB);
+    let host = register(&lab, "db", "a", "");
+    lab.admin("hosts add all db").succeeds();
+    lab.admin("group attach g --hosts all").succeeds();
+    let gateway = lab.gateway("a");
+    lab.admin(&format!("backup update kept --group g --gateway {gateway}")).succeeds();
+    lab.admin("group limit g --bandwidth 1MiB/s").succeeds();
+    let restore = format!("backup restore kept --group g --suffix 2 --gateway {gateway}");
+    let mut restore = lab.admin(&restore).spawn().unwrap();
+    eventually("it has begun", || {
+        let volumes = lab.report("volume list")["volumes"].as_array().unwrap().clone();
+        volumes.iter().any(|it| it["name"] != "v" && it["pending"] == false)
+    });
+    lab.admin("volume create later --group g --size 1MiB").succeeds();
+    let (subsystem, id) = namespace(&lab, "v");
+    let mut admin = Session::admin(dial(&lab, "a"), &host, &subsystem).unwrap();
+    eventually("it has the later one", || admin.namespaces().unwrap().contains(&(id + 2)));
+    assert_eq!(admin.namespaces().unwrap(), [id, id + 2]);
+    lab.admin("group limit g --bandwidth none").succeeds();
+    assert!(restore.wait().unwrap().success());
+    eventually("it has all three", || admin.namespaces().unwrap().len() == 3);
+}
+
+#[test]
 fn a_gateway_that_has_missed_a_growth_names_the_present_size() {
     let lab = Lab::with_volume("1MiB");
     let host = register(&lab, "db", "a", "");
