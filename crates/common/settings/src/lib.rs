@@ -142,8 +142,8 @@ pub struct GatewaySettings {
     pub serve_unattached: bool,
     /// Lets a client write over TCP by a volume's plain name, with no `twinsite claim`. It is off because
     /// nothing tells such a client from one that it has replaced, whose late writes can then land. Turn it on
-    /// for hosts that cannot claim. If it is not given, it is on in a lab, and until an upgrade from 0.4 has
-    /// been finalised. See `journal/no-write-without-a-grant.md`.
+    /// for hosts that cannot claim. If it is not given, it is on only in a lab.
+    /// See `journal/no-write-without-a-grant.md`.
     pub anonymous_writes: Option<bool>,
     /// Where it listens for NVMe/TCP, as the `IP:PORT` that hosts are to use. That gives any Linux host several
     /// paths. It is off unless it is given, because that data is not encrypted. Turn it on in a network that only
@@ -219,10 +219,10 @@ impl GatewaySettings {
         socket.into_iter().chain(self.nbd.as_deref().map(NbdAddress::from)).collect()
     }
 
-    /// The choice of `anonymous_writes`, if there is one. A lab's files leave the key out, since older
+    /// The choice of `anonymous_writes`. A lab's files leave the key out, since older
     /// releases would refuse it.
-    pub fn allows_anonymous_writes(&self) -> Option<bool> {
-        self.anonymous_writes.or(self.cuts_file.is_some().then_some(true))
+    pub fn allows_anonymous_writes(&self) -> bool {
+        self.anonymous_writes.unwrap_or(self.cuts_file.is_some())
     }
 
     /// The choice of `nvme`. A lab makes it by [`LAB_NVME_VARIABLE`], since older releases would refuse the key.

@@ -23,16 +23,7 @@ pub(crate) async fn await_manager(
         return Ok(());
     }
     tracing::warn!("an earlier release used this folder, so the manager is awaited: {ROUTE}");
-    inquire_while(address, credential, in_force, || in_force.is_behind()).await
-}
-
-/// Asks the manager which version is in force, again and again. The manager counts the caller as heard.
-pub(crate) async fn inquire_while(
-    address: &str,
-    credential: &Credential,
-    in_force: &InForce,
-    mut is_held: impl FnMut() -> bool,
-) -> anyhow::Result<()> {
+    // The manager counts the caller as heard.
     let inquiry = Arc::new(VersionInquiry::new(&Contact {
         address: address.to_owned(),
         credential: credential.clone(),
@@ -43,7 +34,7 @@ pub(crate) async fn inquire_while(
     loop {
         let inquiry = inquiry.clone();
         tokio::task::spawn_blocking(move || inquiry.ask()).await?;
-        if !is_held() {
+        if !in_force.is_behind() {
             return Ok(());
         }
         tokio::time::sleep(PAUSE).await;

@@ -132,25 +132,6 @@ fn a_backup_is_encrypted_although_the_manager_has_heard_no_node_when_it_begins()
 }
 
 #[test]
-fn a_node_that_encrypts_takes_no_copy_until_an_upgrade_has_been_finalised() {
-    let lab = crate::fences::anonymous::lab_in_mid_upgrade();
-    lab.control("down").succeeds();
-    lab.control("up --detach --encrypt").succeeds();
-    lab.wait_in_sync();
-    for step in ["kill b-node-0", "wipe b-node-0"] {
-        lab.control(step).succeeds();
-    }
-    let mut start = lab.control("start b-node-0").spawn().unwrap();
-    let grep = || lab.run("grep", "-rqF --include=*.log finalize lab").status().unwrap();
-    eventually("it says why it waits", || grep().success());
-    lab.wait_alone_at("g", "a");
-    lab.admin("upgrade finalize --yes").succeeds();
-    assert!(start.wait().unwrap().success());
-    lab.wait_in_sync();
-    assert_eq!(lab.group("g")["encrypted"], true);
-}
-
-#[test]
 fn a_deployment_is_encrypted_node_by_node_and_its_backups_then_need_their_own_key() {
     let (lab, image) = (Lab::with_volume("4MiB"), &mut vec![0; 4 << 20]);
     write(&lab, "a", image, 512, &marked(1, MIB));

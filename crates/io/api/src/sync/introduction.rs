@@ -18,13 +18,12 @@ pub const RETURNING_HEADER: &str = "twinsite-returning";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum AnonymousWrites {
-    /// It does not, or no client relies on that.
+    /// A gateway of the last release uses the other name while it has a writer from before version 20.
     #[default]
+    #[serde(alias = "at-stake")]
     None,
     /// Its settings allow it.
     Allowed,
-    /// It does only until the upgrade is finalised, and such a client is connected.
-    AtStake,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -36,21 +35,21 @@ pub struct Introduction {
 /// The gateway's end of the introduction.
 #[derive(Clone)]
 pub struct Introducer {
-    pub anonymous_writes: Arc<dyn Fn() -> AnonymousWrites + Send + Sync>,
+    pub anonymous_writes: AnonymousWrites,
     /// What the manager's first answer has said. It is set before any order is applied.
     pub is_returning: Arc<OnceLock<bool>>,
 }
 
 impl Default for Introducer {
     fn default() -> Introducer {
-        let anonymous_writes = Arc::new(AnonymousWrites::default);
+        let anonymous_writes = AnonymousWrites::default();
         Introducer { anonymous_writes, is_returning: Arc::default() }
     }
 }
 
 impl Introducer {
     pub(super) fn header(&self, run: RunId) -> String {
-        let introduction = Introduction { run, anonymous_writes: (self.anonymous_writes)() };
+        let introduction = Introduction { run, anonymous_writes: self.anonymous_writes };
         serde_json::to_string(&introduction).expect("it is plain data")
     }
 }

@@ -14,7 +14,6 @@
 //! The `directory` says which nodes hold each volume, `listen` which hosts may use it, and `records`
 //! which grant each local process has.
 
-mod anonymous;
 mod backend;
 mod cache;
 pub mod caretaker;
@@ -41,7 +40,7 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking, spawn_local};
-use twinsite_api::sync::{Contact, Directory, Introducer};
+use twinsite_api::sync::{AnonymousWrites, Contact, Directory, Introducer};
 use twinsite_formats::InForce;
 use twinsite_identity::{Credential, Role};
 use twinsite_nbd::Limits;
@@ -50,9 +49,9 @@ use twinsite_protocol::gateway::{Commons, Owners, Saved};
 use twinsite_protocol::types::ids::Lane;
 use twinsite_protocol::types::version::Version;
 use twinsite_settings::GatewaySettings;
+use twinsite_settings::NbdAddress;
 use twinsite_storage::{Folder, OwnFolder, Owner};
 
-use self::anonymous::AnonymousRule;
 use self::backend::{Inbox, Services};
 use self::directory::Volumes;
 use self::lane::{Own, Setup};
@@ -136,9 +135,11 @@ async fn serve(
     if let Some(file) = &settings.peers_file {
         crate::joined::keep_current(&manager, &settings.credential, Some(file), None)?;
     }
-    let anonymous = Arc::new(AnonymousRule::new(&settings, manager.in_force.clone()));
-    let (rule, is_returning) = (anonymous.clone(), Arc::default());
-    let introducer = Introducer { anonymous_writes: Arc::new(move || rule.report()), is_returning };
+    let has_tcp = settings.nbd_addresses().iter().any(|it| matches!(it, NbdAddress::Tcp(_)));
+    let allows_anonymous_writes = has_tcp && settings.allows_anonymous_writes();
+    let anonymous_writes =
+        if allows_anonymous_writes { AnonymousWrites::Allowed } else { AnonymousWrites::None };
+    let introducer = Introducer { anonymous_writes, is_returning: Arc::default() };
     let (volumes, _manager) = Volumes::follow(&settings, &manager, introducer.clone())?;
     let (listener, sockets, old_writes_live_for) =
         Sockets::open(&settings.nbd_addresses(), bequest).await?;
@@ -205,7 +206,7 @@ async fn serve(
         this: this.clone(),
         volumes,
         acl,
-        anonymous,
+        allows_anonymous_writes,
         records,
         readers,
         owners,

@@ -105,7 +105,6 @@ async fn serve(
     let storages = tokio::task::spawn_blocking(move || opener.recover(&for_recovery)).await??;
     own_folder.mark();
     let monitor = monitor?;
-    engines.keys().await_version(&settings.manager, &credential, &in_force).await?;
     let (address, metrics_cell) = (settings.manager.clone(), monitor.metrics_cell());
     let (space, (fail, mut failures)) = (Space::new(&settings), mpsc::channel(1));
     let mut lanes = Lanes {

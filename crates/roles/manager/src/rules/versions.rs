@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use twinsite_api::admin::{ProcessBuild, UpgradeStatus};
-use twinsite_api::sync::{AnonymousWrites, Build};
+use twinsite_api::sync::Build;
 use twinsite_api::words::some_of;
 use twinsite_protocol::types::ids::{Peer, Site};
 use twinsite_protocol::types::version::{ROUTE, Version};
@@ -27,7 +27,7 @@ pub(crate) fn status(state: &State, since: Moment) -> UpgradeStatus {
         let mut copies = state.reports.serving_copies(group.id);
         copies.any(|it| it.version < in_force && state.reports.hears(it.placement.node, state.now))
     });
-    let obstacle = obstacle(&processes, newest).or_else(|| writers_at_stake(state, &processes));
+    let obstacle = obstacle(&processes, newest);
     let obstacle = obstacle.filter(|_| newest > in_force);
     UpgradeStatus { in_force, newest, obstacle, processes, groups_behind: behind.count() }
 }
@@ -124,20 +124,6 @@ fn obstacle(processes: &[ProcessBuild], version: Version) -> Option<String> {
     [older, unheard].into_iter().flatten().reduce(|one, other| format!("{one}, and {other}"))
 }
 
-/// Names those of `processes` that serve a writer only because the upgrade has not been finalised.
-fn writers_at_stake(state: &State, processes: &[ProcessBuild]) -> Option<String> {
-    let mut names = state.gateways_with(AnonymousWrites::AtStake);
-    names.retain(|name| processes.iter().any(|it| it.name == *name));
-    (!names.is_empty()).then(|| {
-        format!(
-            "a client of {} is connected over TCP by a plain name, and could no longer write; give it a \
-             name from `twinsite claim`, or restart that gateway with `anonymous_writes = true` in its \
-             settings, or with `anonymous_writes = false` if such clients only read",
-            some_of(names.iter().map(String::as_str))
-        )
-    })
-}
-
 /// Plans to put the newest version in force, and returns that unless it is already.
 pub(crate) fn finalize(
     state: &State,
@@ -161,9 +147,6 @@ pub(crate) fn finalize(
             false => "start each on the new build, or name one that stays down with --without",
         };
         return Err(refusal(format!("{why}; {advice}")));
-    }
-    if let Some(why) = writers_at_stake(state, &processes) {
-        return Err(refusal(why));
     }
     let mut roster = roster(state);
     roster.witnesses.retain(|_, name| !without.contains(name));
@@ -250,7 +233,7 @@ fn has_heard_enough_nodes(state: &State) -> bool {
 }
 
 #[test]
-fn a_catalog_of_0_4_0_goes_to_version_19_only_once_its_nodes_have_left_that_release() {
+fn an_old_catalog_goes_to_the_oldest_version_only_once_its_nodes_have_left_that_release() {
     use twinsite_protocol::types::ids::NodeId;
     use twinsite_protocol::types::version::Versions;
 

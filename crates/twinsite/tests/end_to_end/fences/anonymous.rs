@@ -20,10 +20,10 @@ fn leave_the_lab(lab: &Lab, settings: &str) {
     restart_gateway(lab, "a");
 }
 
-/// A lab with the volume `v`, in which version 19 is still in force.
+/// A lab with the volume `v`, in which the last release's version is still in force.
 pub(crate) fn lab_in_mid_upgrade() -> Lab {
     let lab = Lab::unstarted();
-    let (old, version) = (lab.path("old"), Version::SAFEGUARDS);
+    let (old, version) = (lab.path("old"), Version::OLDEST);
     fs::write(
         &old,
         format!("#!/bin/sh\nTWINSITE_NEWEST_VERSION={version} exec '{TWINSITE}' \"$@\"\n"),
@@ -64,22 +64,6 @@ fn a_plain_name_over_tcp_is_read_only_unless_the_gateway_allows_more() {
 
     leave_the_lab(&lab, "anonymous_writes = true");
     writer(&lab, Way::Anonymous, "a", 5);
-}
-
-#[test]
-fn an_upgrade_is_not_finalised_while_that_would_cut_off_a_writer() {
-    let lab = lab_in_mid_upgrade();
-    leave_the_lab(&lab, "");
-    let (host, mut connection) = writer(&lab, Way::Anonymous, "a", 1);
-    eventually("the writer is an obstacle", || {
-        lab.report("upgrade status")["obstacle"].to_string().contains("a client of a-gateway-0")
-    });
-    lab.admin("upgrade finalize --yes").fails_saying("anonymous_writes = true");
-    write(&mut connection, 2).unwrap();
-    disconnect(connection);
-    eventually("nothing is in the way", || lab.report("upgrade status")["obstacle"].is_null());
-    lab.admin("upgrade finalize --yes").succeeds();
-    assert_eq!(write(&mut host.connect(), 3), Err(Failure::Refused(EPERM)));
 }
 
 #[test]

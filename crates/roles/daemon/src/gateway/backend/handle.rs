@@ -40,8 +40,6 @@ pub(in crate::gateway) struct Target {
     pub client_address: Option<IpAddr>,
     pub attachment: Attachment,
     pub purpose: Purpose,
-    /// Set if the client may write without a grant.
-    pub _permit: Option<crate::gateway::anonymous::Permit>,
     /// Set if only its address keeps the client from a later snapshot of the same name.
     pub reader: Option<Arc<Reader>>,
 }

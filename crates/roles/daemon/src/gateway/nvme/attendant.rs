@@ -48,7 +48,6 @@ impl Caller {
             client_address: Some(self.peer.ip()),
             attachment: *attachment,
             purpose: Purpose::Use,
-            _permit: None,
             reader: None,
         }
     }

@@ -118,8 +118,7 @@ impl Reception {
         name: &ExportName,
         target: Target,
     ) -> Result<Export<Berth>, Refusal> {
-        let permit = self.anonymous.permit();
-        let is_read_only = permit.is_none();
+        let is_read_only = !self.allows_anonymous_writes;
         if is_read_only {
             tracing::info!(
                 host = target.host,
@@ -127,7 +126,6 @@ impl Reception {
                  prints, or `anonymous_writes = true` in this gateway's settings"
             );
         }
-        let target = Target { _permit: permit, ..target };
         Ok(Export {
             is_read_only,
             ..export(name, self.connect_as(&target, Identity::Anonymous).await?)

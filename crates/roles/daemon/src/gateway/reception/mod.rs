@@ -20,7 +20,6 @@ use twinsite_protocol::types::ids::Site;
 use twinsite_protocol::types::outcome::Failure;
 
 use self::snapshots::{NO_CLAIM, SnapshotExport};
-use super::anonymous::AnonymousRule;
 use super::backend::{Berth, Inbox, Purpose, Target};
 use super::directory::Volumes;
 use super::listen::ExportAcl;
@@ -31,7 +30,7 @@ pub(super) struct Reception {
     pub(super) this: Weak<Reception>,
     pub(super) volumes: Volumes,
     pub(super) acl: ExportAcl,
-    pub(super) anonymous: Arc<AnonymousRule>,
+    pub(super) allows_anonymous_writes: bool,
     /// A gateway has them if it listens on a Unix socket.
     pub(super) records: Option<Rc<Records>>,
     pub(super) readers: Arc<Readers>,
@@ -70,7 +69,6 @@ impl Reception {
             client_address: origin.address(),
             attachment: self.acl.attachment(&listing, host),
             purpose,
-            _permit: None,
             reader: None,
         })
     }

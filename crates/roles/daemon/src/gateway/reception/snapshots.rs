@@ -11,6 +11,7 @@ use twinsite_protocol::gateway::Identity;
 use twinsite_protocol::types::fence::{Grant, GrantId, ProcessRecord, Role};
 use twinsite_protocol::types::outcome::Failure;
 use twinsite_protocol::types::snapshot::SnapshotId;
+use twinsite_protocol::types::version::Version;
 
 use super::Reception;
 use super::handshake::{refusal, unrecorded};
@@ -60,7 +61,9 @@ impl Reception {
         let snapshot = self.volumes.find_snapshot(target.address, name, id).await;
         snapshot.ok_or_else(|| Refusal::Other(NO_SUCH_SNAPSHOT.into()))?;
         let is_recognised = id.is_some() || matches!(caller.origin, Origin::Unix(Some(_)));
-        if !is_recognised && !self.anonymous.allows_snapshots_without_ids() {
+        let needs_id = !self.allows_anonymous_writes
+            && self.in_force.known().is_none_or(|it| it >= Version::FACTS);
+        if !is_recognised && needs_id {
             return Err(Refusal::Other(NEEDS_ID.into()));
         }
         Ok(Target { snapshot, ..target })

@@ -14,10 +14,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use twinsite_cipher::{KeyId, Locked, MasterKeys};
-use twinsite_formats::InForce;
-use twinsite_identity::Credential;
 use twinsite_protocol::types::ids::Lane;
-use twinsite_protocol::types::version::Version;
 use twinsite_settings::{LANES_MAX, NodeSettings};
 use twinsite_storage::{Engine, Protection, lane_folder};
 
@@ -72,30 +69,6 @@ impl Keys {
             .name("keys".into())
             .spawn(move || follow(&shared, &source, changes))?;
         Ok(keys)
-    }
-
-    /// Holds back a node that encrypts until it can tell the manager so, which decides where copies go and
-    /// whether backups are encrypted. A folder that has had a copy is marked with that version, and needs no manager.
-    pub(super) async fn await_version(
-        &self,
-        manager: &str,
-        credential: &Credential,
-        in_force: &InForce,
-    ) -> Result<()> {
-        if self.0.is_none() || in_force.get() >= Version::TAGGED {
-            return Ok(());
-        }
-        let mut has_warned = false;
-        let is_held = || {
-            let is_held = in_force.get() < Version::TAGGED;
-            if is_held && in_force.known().is_some() && !std::mem::replace(&mut has_warned, true) {
-                tracing::warn!(
-                    "a node that encrypts takes no copy during an upgrade, so it waits for `twinsite upgrade finalize`"
-                );
-            }
-            is_held
-        };
-        crate::one_stop::inquire_while(manager, credential, in_force, is_held).await
     }
 
     pub(super) fn masters(&self) -> Option<MasterKeys> {

@@ -142,7 +142,7 @@ async fn with_scene(test: impl AsyncFnOnce(Scene)) {
         let reception = Rc::new_cyclic(|this| Reception {
             this: this.clone(),
             site: twinsite_protocol::types::ids::Site::A,
-            anonymous: crate::gateway::anonymous::AnonymousRule::allowing(),
+            allows_anonymous_writes: true,
             volumes,
             acl,
             records: None,

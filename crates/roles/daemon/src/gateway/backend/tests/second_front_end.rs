@@ -122,7 +122,6 @@ impl Scene {
         for name in names {
             let address = self.backend.volumes.current().volumes[*name].address;
             let target = Target {
-                _permit: None,
                 reader: None,
                 name: name.to_string(),
                 address,
