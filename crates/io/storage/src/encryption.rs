@@ -8,6 +8,8 @@
 //! ever taken for the other.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -18,7 +20,7 @@ use twinsite_protocol::util::codec;
 
 use crate::checkpoint::{intact, read_copy};
 use crate::checksum;
-use crate::disk::{DiskError, FileDisk, FileId};
+use crate::disk::{FileDisk, FileId};
 use crate::format::Format;
 
 /// What recovery needs for an encrypted folder.
@@ -111,15 +113,17 @@ impl Protection {
         }
     }
 
-    /// That of each intact copy in a lane's folder. It takes no lock, and changes nothing.
-    pub fn in_folder(path: &Path) -> Result<Vec<Protection>, DiskError> {
-        let (disk, mut found) = (&mut FileDisk::new(path), Vec::new());
-        for copy in [0, 1] {
-            if path.join(FileId::Checkpoint(copy).to_string()).is_file() {
-                found.extend(read_copy(disk, copy)?.and_then(|it| Protection::of(&it)));
+    /// That of each copy in a lane's folder, unless it is missing or damaged. It takes no lock, and changes nothing.
+    pub fn in_folder(path: &Path) -> [io::Result<Option<Protection>>; 2] {
+        [0, 1].map(|copy| {
+            let file = path.join(FileId::Checkpoint(copy).to_string());
+            let failed = |why: &dyn Display| io::Error::other(format!("{}: {why}", file.display()));
+            if !file.try_exists().map_err(|it| failed(&it))? {
+                return Ok(None);
             }
-        }
-        Ok(found)
+            let read = read_copy(&mut FileDisk::new(path), copy).map_err(|it| failed(&it))?;
+            Ok(Protection::of(&read.ok_or_else(|| failed(&"its reads fail"))?))
+        })
     }
 
     pub fn check(self, masters: Option<&MasterKeys>) -> Result<(), Locked> {

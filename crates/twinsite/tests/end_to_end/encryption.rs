@@ -58,8 +58,28 @@ fn no_file_has_what_hosts_wrote_after_a_cut_a_resync_a_snapshot_and_a_promotion(
     });
     lab.control("start a-node-0").succeeds();
     lab.expect_mirrored("g", "v", image);
-    rotate(&lab, "a-node-0");
+    // While folders stand in their place, the files of the diverged data's key cannot be read.
+    let key_files = lab.run("find", "lab/a-node-0 -name *.sealed-key*").succeeds();
+    let key_files = Vec::from_iter(key_files.lines().map(|it| lab.path(it)));
+    let under_old_key = Vec::from_iter(key_files.iter().map(|it| fs::read(it).unwrap()));
+    let key =
+        |words: &str| lab.run(TWINSITE, &format!("key {words} --config lab/config/a-node-0.toml"));
     lab.control("kill a-node-0").succeeds();
+    key("rotate --timeout 0s").fails_saying("both keys stay");
+    key_files.iter().for_each(|it| fs::remove_file(it).and(fs::create_dir(it)).unwrap());
+    lab.control("start a-node-0").succeeds();
+    lab.wait_in_sync();
+    key("rotate --timeout 0s").fails_saying("both keys stay: a file cannot be read");
+    key("check").fails_saying("a file cannot be read");
+    for (file, bytes) in key_files.iter().zip(&under_old_key) {
+        fs::remove_dir(file).and(fs::write(file, bytes)).unwrap();
+    }
+    rotate(&lab, "a-node-0");
+
+    // One copy goes back to a key that is neither listed nor retired.
+    lab.control("kill a-node-0").succeeds();
+    fs::write(&key_files[0], &under_old_key[0]).unwrap();
+    lab.run("sed", "-i /^retired/d lab/keys/a-node-0.key").succeeds();
     lab.control("start a-node-0").succeeds();
     lab.expect_mirrored("g", "v", image);
 
@@ -69,6 +89,22 @@ fn no_file_has_what_hosts_wrote_after_a_cut_a_resync_a_snapshot_and_a_promotion(
     fs::File::open(lab.path(exported.trim())).unwrap().read_exact_at(&mut found, MIB).unwrap();
     assert!(found == given_up);
     assert_eq!(showing(&lab, "lab"), "");
+}
+
+/// Whoever has renamed the file may have yet to sync that.
+#[test]
+fn a_key_is_not_used_unless_its_file_and_its_name_have_been_synced() {
+    let lab = Lab::up("--encrypt");
+    lab.control("kill b-node-0").succeeds();
+    let before = listing(&lab, "b-node-0");
+    for synced in ["lab/keys/b-node-0.key", "lab/keys"] {
+        let path = lab.path(synced).canonicalize().unwrap();
+        lab.run("strace", "-f -qq -o /dev/null -e trace=fsync -e inject=fsync:error=EIO -P")
+            .arg(path)
+            .args(["timeout", "60", TWINSITE, "node", "--config", "lab/config/b-node-0.toml"])
+            .fails_saying("cannot sync");
+    }
+    assert_eq!(listing(&lab, "b-node-0"), before);
 }
 
 #[test]

@@ -31,19 +31,21 @@ impl SetKeys {
         masters: &MasterKeys,
     ) -> io::Result<()> {
         let [first, second] = EXTENSIONS.map(|it| read(&place.list().with_extension(it)));
-        let (mut found, mut current) = (self.all().get(&set).copied(), 0);
+        let (mut found, mut current, mut refusal) = (self.all().get(&set).copied(), 0, Ok(()));
         for bytes in [&first, &second].into_iter().flatten().flatten() {
             let Some(envelope) = Envelope::parse(bytes) else { continue };
             let key = match envelope.open(Some(masters)) {
                 Err(Locked::Retired(_)) => None,
-                opened => {
-                    opened.map_err(io::Error::other)?.and_then(|it| codec::from_bytes(&it).ok())
+                Err(locked) => {
+                    refusal = Err(io::Error::other(locked));
+                    None
                 }
+                Ok(opened) => opened.and_then(|it| codec::from_bytes(&it).ok()),
             };
             current += usize::from(key.is_some() && envelope.master == masters.current().id());
             found = found.or(key);
         }
-        let Some(key) = found else { return first.and(second).map(drop) };
+        let Some(key) = found else { return first.and(second).and(refusal) };
         self.all().insert(set, key);
         if current < EXTENSIONS.len() { save(place, &key, masters) } else { Ok(()) }
     }
@@ -88,9 +90,10 @@ impl SetKeys {
     }
 }
 
-/// The master key that one of those files needs, if it is intact.
-pub(super) fn master_of(file: &Path) -> Option<KeyId> {
-    Some(Envelope::parse(&read(file).ok()??)?.master)
+/// The master key that one of those files needs, unless it is missing or damaged.
+pub(super) fn master_of(file: &Path) -> io::Result<Option<KeyId>> {
+    let named = |error| io::Error::other(format!("{}: {error}", file.display()));
+    Ok(read(file).map_err(named)?.and_then(|bytes| Some(Envelope::parse(&bytes)?.master)))
 }
 
 /// Returns `None` if the file is missing or damaged.

@@ -8,7 +8,6 @@ mod encryption;
 mod saver;
 mod store;
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::{io, thread};
@@ -130,8 +129,10 @@ impl DivergedHandle {
     }
 }
 
-/// The master keys that the diverged data in a lane's folder needs. It changes nothing.
-pub(super) fn master_keys_in(lane_folder: &Path) -> io::Result<BTreeSet<KeyId>> {
+/// For each set in a lane's folder, the master key that each copy of its key needs. It changes nothing.
+pub(super) fn master_keys_in(
+    lane_folder: &Path,
+) -> io::Result<Vec<[io::Result<Option<KeyId>>; 2]>> {
     store::master_keys_in(&lane_folder.join(FOLDER))
 }
 

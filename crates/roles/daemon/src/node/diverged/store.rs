@@ -81,7 +81,10 @@ impl DivergedStore {
     /// Seals the key of every set under the current one of `masters`.
     pub(super) fn reseal(&mut self, masters: MasterKeys) -> io::Result<()> {
         self.masters = Some(masters);
-        sets_in(&self.root)?.into_iter().try_for_each(|set| self.load_set_key(set))
+        // One set that fails holds up no other.
+        let sealed =
+            Vec::from_iter(sets_in(&self.root)?.into_iter().map(|it| self.load_set_key(it)));
+        sealed.into_iter().collect()
     }
 
     /// Returns a function by which any thread can [read](Place::read) a set.
@@ -275,10 +278,11 @@ fn sets_in(root: &Path) -> io::Result<BTreeSet<DivergedSetId>> {
     Ok(files.iter().filter_map(|path| parcel_at(path)).collect())
 }
 
-pub(super) fn master_keys_in(root: &Path) -> io::Result<BTreeSet<KeyId>> {
-    let files = |set| encryption::EXTENSIONS.map(|it| place(root, set).list().with_extension(it));
-    let files = sets_in(root)?.into_iter().flat_map(files);
-    Ok(files.filter_map(|file| encryption::master_of(&file)).collect())
+/// For each set, the master key that each copy of its key needs.
+pub(super) fn master_keys_in(root: &Path) -> io::Result<Vec<[io::Result<Option<KeyId>>; 2]>> {
+    let file = |set, extension| place(root, set).list().with_extension(extension);
+    let masters = |set| encryption::EXTENSIONS.map(|it| encryption::master_of(&file(set, it)));
+    Ok(sets_in(root)?.into_iter().map(masters).collect())
 }
 
 pub(super) fn place(root: &Path, set: DivergedSetId) -> Place {
@@ -370,15 +374,19 @@ mod tests {
         }
         let whole = [7, 8].map(|byte| Some(vec![piece(byte)]));
         assert_ne!(place(folder.path(), set).read(0, u64::MAX).unwrap().0, [piece(7)]);
+        let files =
+            encryption::EXTENSIONS.map(|it| place(folder.path(), set).list().with_extension(it));
+        let under_old = fs::read(&files[0]).unwrap();
         let mut both = old.clone();
         both.begin_rotation(new.current());
         store.reseal(both).unwrap();
-        assert_eq!(master_keys_in(folder.path()).unwrap(), [new.current().id()].into());
-
-        let files =
-            encryption::EXTENSIONS.map(|it| place(folder.path(), set).list().with_extension(it));
-        for file in &files {
-            fs::write(file, "rot").unwrap();
+        let needed = || {
+            let all = master_keys_in(folder.path()).unwrap().into_iter().flatten();
+            BTreeSet::from_iter(all.map(Result::unwrap))
+        };
+        for (file, bytes) in files.iter().flat_map(|it| [(it, &b"rot"[..]), (it, &under_old)]) {
+            assert_eq!(needed(), [Some(new.current().id())].into());
+            fs::write(file, bytes).unwrap();
             assert_eq!(read(&load(&new).unwrap()), whole);
         }
         files.iter().for_each(|file| fs::remove_file(file).unwrap());

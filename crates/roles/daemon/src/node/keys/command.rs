@@ -1,20 +1,19 @@
 //! `twinsite key`, which works on this machine's files and needs no manager.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use twinsite_cipher::{Key, KeyId, Locked, MasterKeys};
+use twinsite_cipher::{Key, Locked, MasterKeys};
 use twinsite_extents::sync_folder;
 use twinsite_identity::secret;
 use twinsite_protocol::types::ids::Lane;
 use twinsite_settings::{LANES_MAX, NodeSettings};
-use twinsite_storage::{Protection, lane_folder};
+use twinsite_storage::lane_folder;
 
-use super::Needs;
+use super::needs::Needs;
 use super::source::{self, Source};
 
 #[derive(Debug, clap::Subcommand)]
@@ -108,11 +107,16 @@ fn rotate(config: &Path, wrap: &Wrap, timeout: Duration) -> Result<()> {
         save(&keys)?;
     }
     let (new, began) = (keys.current().id(), Instant::now());
-    while !needs_only(&dir, &keys)? {
-        ensure!(
-            began.elapsed() < timeout,
-            "the node has not taken the key {new} yet, so both keys stay; run this again once it is up"
-        );
+    loop {
+        let needs = Needs::of(&dir)?;
+        if needs.has_rotated(&keys) {
+            break;
+        } else if began.elapsed() >= timeout {
+            require_readable(&needs).context("both keys stay")?;
+            bail!(
+                "the node has not taken the key {new} yet, so both keys stay; run this again once it is up"
+            );
+        }
         std::thread::sleep(Duration::from_millis(200));
     }
     // The node may have renamed a file, and not yet have synced its name.
@@ -124,27 +128,12 @@ fn rotate(config: &Path, wrap: &Wrap, timeout: Duration) -> Result<()> {
     Ok(())
 }
 
-/// Whether each lane has two copies of its checkpoint under the current key, and needs no other that is left.
-fn needs_only(dir: &Path, keys: &MasterKeys) -> Result<bool> {
-    let (lanes, new) = (Needs::of_lanes(dir)?, keys.current().id());
-    let is_done = |id: &KeyId| {
-        *id == new || matches!(MasterKeys::find(Some(keys), *id), Err(Locked::Retired(_)))
-    };
-    let has_rotated = |lane: &Needs| {
-        lane.checkpoints == [Protection::Under(new); 2] && lane.diverged.iter().all(is_done)
-    };
-    Ok(!lanes.is_empty() && lanes.iter().all(has_rotated))
-}
-
 fn check(config: &Path) -> Result<()> {
     let (dir, source) = open(config)?;
     let keys = source.load()?;
-    let mut needed = BTreeSet::new();
-    for Needs { checkpoints, diverged } in require_fit(&dir, &keys)? {
-        let id = |it| if let Protection::Under(id) = it { Some(id) } else { None };
-        needed.extend(checkpoints.into_iter().filter_map(id).chain(diverged));
-    }
-    for id in needed {
+    let needs = require_fit(&dir, &keys)?;
+    require_readable(&needs)?;
+    for id in needs.keys() {
         let state = match MasterKeys::find(Some(&keys), id) {
             Ok(_) if id == keys.current().id() => "current",
             Ok(_) => "former",
@@ -156,12 +145,17 @@ fn check(config: &Path) -> Result<()> {
     Ok(())
 }
 
-fn require_fit(dir: &Path, keys: &MasterKeys) -> Result<Vec<Needs>> {
-    let lanes = Needs::of_lanes(dir)?;
-    match lanes.iter().find_map(|lane| lane.refusal(Some(keys))) {
+fn require_fit(dir: &Path, keys: &MasterKeys) -> Result<Needs> {
+    let needs = Needs::of(dir)?;
+    match needs.refusal(Some(keys)) {
         Some(why) => bail!("the keys do not fit the folder {}: {why}", dir.display()),
-        None => Ok(lanes),
+        None => Ok(needs),
     }
+}
+
+fn require_readable(needs: &Needs) -> Result<()> {
+    let Some(error) = needs.unreadable() else { return Ok(()) };
+    bail!("a file cannot be read, and may need any of the keys: {error}")
 }
 
 fn open(config: &Path) -> Result<(PathBuf, Source)> {

@@ -4,9 +4,9 @@
 //! operator's keys include the old one and the new, each of those files may need either.
 
 pub(super) mod command;
+mod needs;
 mod source;
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -14,12 +14,12 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use twinsite_cipher::{KeyId, Locked, MasterKeys};
-use twinsite_protocol::types::ids::Lane;
-use twinsite_settings::{LANES_MAX, NodeSettings};
-use twinsite_storage::{Engine, Protection, lane_folder};
+use twinsite_settings::NodeSettings;
+use twinsite_storage::Engine;
 
+use self::needs::Needs;
 use self::source::Source;
-use super::diverged::{self, DivergedHandle};
+use super::diverged::DivergedHandle;
 
 /// How often it looks whether the keys have changed, and how often it tries again if it cannot get them.
 const GLANCE: Duration = Duration::from_secs(1);
@@ -39,12 +39,6 @@ struct LaneKeys {
     rotate: Box<dyn Fn(&MasterKeys) + Send>,
 }
 
-/// What the files in one lane's folder are encrypted under.
-struct Needs {
-    checkpoints: Vec<Protection>,
-    diverged: BTreeSet<KeyId>,
-}
-
 impl Keys {
     /// Fails unless the keys fit every lane, since one that opened would be changed. It blocks.
     pub(super) fn load(settings: &NodeSettings, settings_file: &Path) -> Result<Keys> {
@@ -52,8 +46,8 @@ impl Keys {
         let changes = source.clone().map(|source| changes_of(source, settings_file));
         let masters = source.as_ref().map(Source::load).transpose();
         let masters = masters.context("cannot get the master key, and nothing has been changed")?;
-        let needs = Needs::of_lanes(&settings.dir).with_context(|| format!("cannot read {dir}"))?;
-        if let Some(why) = needs.iter().find_map(|lane| lane.refusal(masters.as_ref())) {
+        let needs = Needs::of(&settings.dir).with_context(|| format!("cannot read {dir}"))?;
+        if let Some(why) = needs.refusal(masters.as_ref()) {
             let advice = match why {
                 Locked::Plain => "to encrypt a node, drain it and give it an empty folder",
                 _ => "give that key with `master_key_file` or `master_key_command`",
@@ -64,10 +58,10 @@ impl Keys {
             return Ok(Keys::default());
         };
         let shared = Arc::new(Mutex::new(Shared { masters, lanes: Vec::new() }));
-        let keys = Keys(Some(shared.clone()));
+        let (keys, dir) = (Keys(Some(shared.clone())), settings.dir.clone());
         thread::Builder::new()
             .name("keys".into())
-            .spawn(move || follow(&shared, &source, changes))?;
+            .spawn(move || follow(&shared, &dir, &source, changes))?;
         Ok(keys)
     }
 
@@ -75,7 +69,7 @@ impl Keys {
         Some(lock(self.0.as_ref()?).masters.clone())
     }
 
-    /// The checkpoint gets a new key last, so that it speaks for the whole lane.
+    /// The checkpoint gets a new key after the diverged data.
     pub(super) fn add_lane(&self, engine: &Engine, diverged: DivergedHandle) {
         let Some(shared) = &self.0 else { return };
         let set = Arc::new(engine.master_key_setter());
@@ -107,12 +101,20 @@ fn changes_of(source: Source, settings_file: &Path) -> impl FnMut() -> bool + Se
     move || std::mem::replace(&mut seen, look()) != seen
 }
 
-fn follow(shared: &Mutex<Shared>, source: &Source, mut has_changed: impl FnMut() -> bool) {
+fn follow(
+    shared: &Mutex<Shared>,
+    dir: &Path,
+    source: &Source,
+    mut has_changed: impl FnMut() -> bool,
+) {
     let (mut load_at, mut remind_at) = (None, Instant::now());
     loop {
         thread::sleep(GLANCE);
         if has_changed() || load_at.is_some_and(|at| Instant::now() >= at) {
-            let taken = source.load().and_then(|masters| lock(shared).take(masters));
+            let taken = source.load().and_then(|masters| {
+                let needs = Needs::of(dir)?;
+                lock(shared).take(masters, &needs)
+            });
             load_at = taken.is_err().then(|| Instant::now() + RETRY);
             match taken {
                 Ok(()) => remind_at = Instant::now(),
@@ -122,8 +124,13 @@ fn follow(shared: &Mutex<Shared>, source: &Source, mut has_changed: impl FnMut()
             }
         }
         if Instant::now() >= remind_at {
-            let Shared { masters, lanes } = &*lock(shared);
-            let is_behind = |lane: &&LaneKeys| (lane.needed)() != Some(masters.current().id());
+            let masters = &lock(shared).masters.clone();
+            // A start gives the checkpoint the new key even if it cannot read that of some diverged data.
+            let is_unfinished =
+                masters.is_rotating() && !Needs::of(dir).is_ok_and(|it| it.has_rotated(masters));
+            let is_behind =
+                |lane: &&LaneKeys| is_unfinished || (lane.needed)() != Some(masters.current().id());
+            let lanes = &lock(shared).lanes;
             lanes.iter().filter(is_behind).for_each(|lane| (lane.rotate)(masters));
             remind_at = Instant::now() + RETRY;
         }
@@ -132,8 +139,13 @@ fn follow(shared: &Mutex<Shared>, source: &Source, mut has_changed: impl FnMut()
 
 impl Shared {
     /// Keys that lack one in use may be another node's, and would not survive a crash in the rotation.
-    fn take(&mut self, masters: MasterKeys) -> Result<()> {
+    fn take(&mut self, masters: MasterKeys, needs: &Needs) -> Result<()> {
         let current = self.masters.current().id();
+        if let Some(why) = needs.refusal(Some(&masters)) {
+            bail!("the keys do not fit the folder: {why}");
+        } else if let Some(error) = needs.unreadable().filter(|_| self.masters.is_rotating()) {
+            bail!("a file that may need a former key cannot be read: {error}");
+        }
         for id in self.lanes.iter().filter_map(|lane| (lane.needed)()).chain([current]) {
             ensure!(
                 MasterKeys::find(Some(&masters), id).is_ok(),
@@ -145,25 +157,6 @@ impl Shared {
         }
         self.masters = masters;
         Ok(())
-    }
-}
-
-impl Needs {
-    fn of_lanes(dir: &Path) -> Result<Vec<Needs>> {
-        let folders = (0..LANES_MAX).map(|lane| lane_folder(dir, Lane(lane)));
-        let read = |folder: std::path::PathBuf| {
-            let checkpoints = Protection::in_folder(&folder)?;
-            Ok(Needs { checkpoints, diverged: diverged::master_keys_in(&folder)? })
-        };
-        folders.filter(|folder| folder.is_dir()).map(read).collect()
-    }
-
-    /// What has a retired key is set aside later. Recovery judges a copy of the checkpoint beside one that opens.
-    fn refusal(&self, masters: Option<&MasterKeys>) -> Option<Locked> {
-        let opens = self.checkpoints.iter().any(|it| it.check(masters).is_ok());
-        let checkpoints = self.checkpoints.iter().copied().filter(|_| !opens);
-        let all = checkpoints.chain(self.diverged.iter().copied().map(Protection::Under));
-        all.filter_map(|it| it.check(masters).err()).find(|it| !matches!(it, Locked::Retired(_)))
     }
 }
 

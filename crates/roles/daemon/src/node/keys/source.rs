@@ -1,8 +1,9 @@
 //! Gets a node's master keys from the file or the command that its settings name.
 
-use std::io::{Read, Write};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -31,8 +32,12 @@ impl Source {
         (file.is_some() || command.is_some()).then_some(Source { file, command })
     }
 
+    /// The keys are durable when it returns, whoever has written their file.
     pub(super) fn load(&self) -> Result<MasterKeys> {
-        self.unwrap(self.file.as_deref().map(secret::read).transpose()?.unwrap_or_default())
+        let Some(file) = &self.file else { return self.unwrap(String::new()) };
+        let stored = secret::read(file)?;
+        make_durable(file).with_context(|| format!("cannot sync {}", file.display()))?;
+        self.unwrap(stored)
     }
 
     /// The keys that it would give if its file held `stored`.
@@ -47,6 +52,28 @@ impl Source {
                 stored.parse().with_context(|| format!("{} is not valid", file.display()))
             }
         }
+    }
+}
+
+/// Syncs a file, its name, and the name by which a link leads to it.
+fn make_durable(path: &Path) -> io::Result<()> {
+    if !path.metadata()?.is_file() {
+        return Ok(());
+    }
+    let (file, names) = (File::open(path)?, [std::path::absolute(path)?, path.canonicalize()?]);
+    let sync_name = |name: &PathBuf| match File::open(name.parent().unwrap_or(name)) {
+        // The node may be allowed to reach its key, and not to list the folder.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(rustix::fs::syncfs(&file)?),
+        folder => folder?.sync_all(),
+    };
+    match file.sync_all().and_then(|()| names.iter().try_for_each(sync_name)) {
+        // Such a file system takes no writes, so it has none to lose.
+        Err(error)
+            if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem) =>
+        {
+            Ok(())
+        }
+        synced => synced,
     }
 }
 
