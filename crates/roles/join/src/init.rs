@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde_json::json;
 use twinsite_identity::joining::Token;
-use twinsite_identity::{Authority, Identity, Role, Terms};
+use twinsite_identity::{Authority, Identity, Role, Terms, names};
 use twinsite_protocol::types::ids::WitnessId;
 use twinsite_settings::{Joining, ManagerSettings, WitnessSettings};
 
@@ -84,6 +84,10 @@ pub fn run(Args { address: host, port, token: token_args }: &Args) -> anyhow::Re
         let terms =
             Terms { addresses: vec![host.trim_matches(['[', ']']).into()], ..Terms::default() };
         authority.issue_to(file, &Identity::new(name, role)?, &terms)?;
+    }
+    // The witness's credential lies elsewhere, so nothing else shows here that its name is taken.
+    if !names::record(&pki, "witness").exists() {
+        names::take(&pki, &Identity::new("witness", Role::Witness(WitnessId(0)))?, None)?;
     }
     machine.write_settings("witness", &witnesses_settings)?;
     machine.write_settings("manager", &managers_settings)?;

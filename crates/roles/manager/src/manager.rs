@@ -21,6 +21,7 @@ use crate::COMMAND_TIMEOUT;
 use crate::catalog::{COMMIT_TIMEOUT, Catalog, CatalogError, Edit, Group, Record};
 use crate::command::Command;
 use crate::error::Error;
+use crate::rules::parties;
 use crate::rules::{attachments, nvme, reconcile};
 use crate::state::{Moment, State};
 
@@ -61,6 +62,8 @@ struct Shared {
     /// The number of live [`FastReportGuard`]s. Pending long polls watch this channel, so it is
     /// also signalled whenever there may be new orders.
     fast_report_requests: watch::Sender<usize>,
+    /// It is held from the test of a name until that has been taken.
+    naming: tokio::sync::Mutex<()>,
     unreconciled: Notify,
     is_stopping: AtomicBool,
 }
@@ -94,6 +97,7 @@ impl Manager {
             authority,
             catalog: Arc::new(tokio::sync::Mutex::new(catalog)),
             state: Mutex::new(state),
+            naming: Default::default(),
             fast_report_requests: watch::Sender::new(0),
             unreconciled: Notify::new(),
             is_stopping: false.into(),
@@ -180,6 +184,19 @@ impl Manager {
     }
 
     /// Locks the state, and sets its clock to the present.
+    /// Returns [why a name is not free](crate::rules::parties::obstacle), if it is not. No other is tested
+    /// until the guard is dropped.
+    pub(crate) async fn test_name(
+        &self,
+        name: &twinsite_api::Name,
+    ) -> (tokio::sync::MutexGuard<'_, ()>, Option<&'static str>) {
+        let turn = self.shared.naming.lock().await;
+        let (authority, wanted) = (self.shared.authority.clone(), name.clone());
+        let look = move || parties::is_certified(authority.as_deref(), &wanted);
+        let is_certified = joined(tokio::task::spawn_blocking(look)).await;
+        (turn, parties::obstacle(&self.state(), name, is_certified))
+    }
+
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
         let mut state = self.shared.state.lock().expect("nothing panics while it holds the state");
         state.now = self.now();

@@ -241,6 +241,28 @@ fn certificates_renew_themselves_but_only_a_token_takes_them_to_a_new_authority(
 }
 
 #[test]
+fn no_two_parties_get_one_name() {
+    let all = Machines::with_volume();
+    let register = |name| format!("hosts register {name} --nqn nqn.2027-01.test:{name} --site a");
+    let issue = |name| format!("credential issue {name} --role admin --out {name}.pem");
+    all.admin(&register("db1")).succeeds();
+    all.admin(&issue("ann")).succeeds();
+    all.joining("unstarted", 5, "--site a --gateway").succeeds();
+    // Deployments of earlier releases have no such record.
+    fs::remove_file(all.scratch.path(&format!("{PKI}/witness.joined"))).unwrap();
+    all.admin("wait witness").succeeds();
+    for name in ["db1", "ann", "unstarted", "witness", "manager", "a1", "a1-node-1"] {
+        let join = format!("join --root x --name {name} --site a --gateway {}", all.token);
+        all.twinsite(&join).fails_saying("has been used");
+        all.admin(&issue(name)).fails_saying("that name");
+        if name != "db1" {
+            all.admin(&register(name)).fails_saying("that name");
+        }
+    }
+    all.admin(&register("db1")).succeeds();
+}
+
+#[test]
 fn a_mistake_in_joining_is_named_and_a_token_can_do_nothing_else() {
     let mut all = Machines::with_volume();
     let gateway = "--site a --gateway";

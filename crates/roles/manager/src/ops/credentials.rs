@@ -58,11 +58,11 @@ pub(crate) async fn issue(
     };
     let certificates = joined(tokio::task::spawn_blocking(sign)).await?;
     let folder = file.with_file_name(".");
-    if manager.credential().revoked().contains(name.as_str())
-        || names::is_issued(&folder, name.as_str())
-        || names::record(&folder, name.as_str()).exists()
-    {
-        return Err(name_is_taken(&holder));
+    let (_turn, obstacle) = manager.test_name(&name).await;
+    if let Some(why) = obstacle {
+        return Err(Error::Joining(format!(
+            "no credential was issued to {name}: {why}; choose another"
+        )));
     }
     manager.begin_change().await?;
     let taker = holder.clone();

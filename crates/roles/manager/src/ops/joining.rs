@@ -10,7 +10,6 @@ use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
-use twinsite_api::Name;
 use twinsite_api::admin::AdminState;
 use twinsite_api::joining::{AskPeers, Enrol, Enrolled, PeerNews, Renewal};
 use twinsite_identity::joining::{Issuers, Token};
@@ -22,7 +21,6 @@ use super::record;
 use crate::catalog::{Edit, Node, Record};
 use crate::error::Error;
 use crate::manager::{Manager, joined};
-use crate::rules::gateways;
 use crate::state::State;
 
 const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -51,8 +49,11 @@ impl Registrar {
     pub(crate) async fn enrol(&self, caller: &Identity, request: Enrol) -> Result<Enrolled, Error> {
         require(caller, caller.role() == Role::Joiner, "add a machine")?;
         let Enrol { name, site, is_node, public_key, address } = request;
-        let is_certified = names::is_issued(&self.folder(), name.as_str());
-        let id = free_id(&self.manager.state(), &name, is_certified)?;
+        let (_turn, obstacle) = self.manager.test_name(&name).await;
+        if obstacle.is_some() {
+            return Err(self.name_is_used(name.as_str()));
+        }
+        let id = free_id(&self.manager.state());
         let role =
             if is_node { Role::Node(site, NodeId(id)) } else { Role::Gateway(site, GatewayId(id)) };
         let holder = Identity::new(name.as_str(), role).map_err(malformed)?;
@@ -72,10 +73,7 @@ impl Registrar {
         let file = names::record(&self.folder(), name);
         let file = file.display();
         match error.kind() {
-            ErrorKind::AlreadyExists => Err(Error::Joining(format!(
-                "{}. If that join failed, delete {file} on the manager's machine instead",
-                is_used(name)
-            ))),
+            ErrorKind::AlreadyExists => Err(self.name_is_used(name)),
             // A manager that was set up by hand may only be able to read its authority.
             ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
                 tracing::warn!(%error, "cannot write {file}, so the name is free until its holder starts");
@@ -83,6 +81,20 @@ impl Registrar {
             }
             _ => Err(Error::Joining(format!("the manager cannot write {file}: {error}"))),
         }
+    }
+
+    fn name_is_used(&self, name: &str) -> Error {
+        let file = names::record(&self.folder(), name);
+        let retry = match file.exists() {
+            true => format!(
+                ". If that join failed, delete {} on the manager's machine instead",
+                file.display()
+            ),
+            false => String::new(),
+        };
+        Error::Joining(format!(
+            "the name {name} has been used in this deployment; give the machine another with --name{retry}"
+        ))
     }
 
     fn folder(&self) -> PathBuf {
@@ -193,27 +205,14 @@ impl Registrar {
 }
 
 /// It is random, because a catalog that is old or lost does not know which ids have been given out.
-fn free_id(state: &State, name: &Name, is_certified: bool) -> Result<u64, Error> {
-    if is_certified
-        || state.revoked.contains(name.as_str())
-        || state.fleet.nodes().iter().any(|it| it.name == name.as_str())
-        || gateways::sites(state).contains_key(name.as_str())
-    {
-        return Err(Error::Joining(is_used(name.as_str())));
-    }
+fn free_id(state: &State) -> u64 {
     let is_free = |id: &u64| {
         state.fleet.get(NodeId(*id)).is_none()
             && !state.reports.certificates.contains_key(&Peer::Gateway(GatewayId(*id)))
     };
     // Low ids are left to those who write their settings by hand.
     let mut ids = std::iter::repeat_with(|| rand::random_range(1 << 20..u64::from(u32::MAX)));
-    Ok(ids.find(is_free).expect("the draws do not end"))
-}
-
-fn is_used(name: &str) -> String {
-    format!(
-        "the name {name} has been used in this deployment; give the machine another with --name"
-    )
+    ids.find(is_free).expect("the draws do not end")
 }
 
 /// Unlike `twinsite node add`, this never undoes a removal.

@@ -16,7 +16,7 @@ use crate::catalog::{Edit, Group, Record};
 use crate::clock;
 use crate::error::Error;
 use crate::manager::Manager;
-use crate::rules::{admissions, gateways, nvme};
+use crate::rules::{admissions, nvme};
 use crate::state::State;
 
 /// Every gateway stores them all.
@@ -71,6 +71,7 @@ pub(crate) async fn register(
     if new_secret && !from.is_empty() {
         return Err(Error::Malformed("a host that is known by its addresses has no secret".into()));
     }
+    let (turn, obstacle) = manager.test_name(&name).await;
     let (planned, event) = (name.clone(), format!("host {name} registered at site {site}"));
     let plan = move |state: &State| {
         let (name, known) = (&planned, nvme::host(state, &planned));
@@ -87,10 +88,10 @@ pub(crate) async fn register(
         let others = Vec::from_iter(list(state).into_iter().filter(|it| it.name != *name));
         if let Some(other) = others.iter().find(|it| it.nqn == host.nqn) {
             return refusal(format!("host {} has that NQN", other.name));
-        } else if gateways::sites(state).contains_key(name.as_str()) {
-            return refusal("a gateway has that name, and its attachments are not a host's".into());
-        } else if state.revoked.contains(name.as_str()) {
-            return refusal("that name has been revoked".into());
+        } else if let Some(why) =
+            obstacle.filter(|_| known.is_none() || state.revoked.contains(name.as_str()))
+        {
+            return refusal(why.into());
         } else if others.len() >= HOSTS_MAX {
             return refusal(format!("{HOSTS_MAX} hosts are registered already"));
         }
@@ -101,6 +102,7 @@ pub(crate) async fn register(
         ))
     };
     commit(&manager, plan).await?;
+    drop(turn);
     // Volumes may have been attached to the name beforehand, and their logs must end its earlier registrations.
     let complete = |state: &State| {
         Ok((

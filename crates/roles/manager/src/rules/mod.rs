@@ -18,6 +18,7 @@ pub(crate) mod health;
 pub(crate) mod maintenance;
 pub(crate) mod names;
 pub(crate) mod nvme;
+pub(crate) mod parties;
 pub(crate) mod placement;
 pub(crate) mod places;
 pub(crate) mod preference;
