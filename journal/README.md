@@ -18,11 +18,14 @@ The bugs have [an index of their own](bugs/README.md).
 
 The entries also keep the words of their day. [words](words.md) maps those to the names that the code and the documents use now.
 
+## Releases
+- [features-taken-out](features-taken-out.md): what left so that a release would only fix bugs, and how to bring it back. *Holds.*
+
 ## Snapshots
 - [snapshots](snapshots.md): layers that are renamed, and one instant across shards. **Partly replaced** by [snapshots-on-facts](snapshots-on-facts.md).
 - [snapshots-on-facts](snapshots-on-facts.md): what gives way for space, what the shards report of a snapshot, places, and erasing the journal. *Holds.*
 - [rollback-and-clones](rollback-and-clones.md): layers that branch in the store alone, and a commit in two phases among the shards. *Holds.*
-- [chains-of-clones](chains-of-clones.md): a limit on the origins that a read must look through. *Holds.*
+- [chains-of-clones](chains-of-clones.md): a limit on the origins that a read must look through. **Did not ship.** See [features-taken-out](features-taken-out.md).
 - [moving-whole-volumes](moving-whole-volumes.md): backups, restores and copies that overlap their halves. *Holds.*
 - [undelete-and-locks](undelete-and-locks.md): what has to be in the log, and what the manager can keep to itself. **Partly replaced** by [snapshots-on-facts](snapshots-on-facts.md).
 
@@ -48,7 +51,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [a-seam-for-front-ends](a-seam-for-front-ends.md): several protocols on one lane, and many payloads on their way at once. *Holds.*
 - [nvme-without-sockets](nvme-without-sockets.md): NVMe/TCP as state machines, and what Linux made of them. *Holds.*
 - [serving-nvme](serving-nvme.md): registered hosts, the ids and sizes of namespaces, the listener, and what it costs. *Holds.*
-- [an-api-for-drivers](an-api-for-drivers.md): codes, repeats, pages, labels, an operator's hosts, and the drivers for Cinder and Proxmox. *Holds.*
+- [an-api-for-drivers](an-api-for-drivers.md): codes, repeats, pages, labels, an operator's hosts, and the drivers for Cinder and Proxmox. **Did not ship.** See [features-taken-out](features-taken-out.md).
 - [one-task-owns-the-sockets](one-task-owns-the-sockets.md): what a hop between threads costs, and how it is avoided. **Partly replaced** by [keeping-vigil](keeping-vigil.md) and [lanes-share-threads](lanes-share-threads.md).
 - [errands](errands.md): one write path for every disk, on which a lane's thread may block. *Holds.*
 - [keeping-vigil](keeping-vigil.md): polling between steady writes, without robbing other threads. **Partly replaced** by [polling-through-stalls](polling-through-stalls.md).
@@ -88,7 +91,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [fencing-writers](fencing-writers.md): how the log refuses the writes of a host that was detached or replaced. **Replaced** by [grants](grants.md).
 - [no-write-without-a-grant](no-write-without-a-grant.md): plain names over TCP are read-only, and a process that is older than the records is refused. *Holds.*
 - [when-a-guest-claims](when-a-guest-claims.md): what libvirt tells its hook, why a guest claims at its first request, and which saved memory is stale. **Partly replaced** by [memory-names-its-run](memory-names-its-run.md).
-- [pacemaker](pacemaker.md): what a cluster is told, which layouts agree with the witness, how a fenced host returns, and how long a failover takes. *Holds.*
+- [pacemaker](pacemaker.md): what a cluster is told, which layouts agree with the witness, how a fenced host returns, and how long a failover takes. **Did not ship.** See [features-taken-out](features-taken-out.md).
 - [guests-come-back](guests-come-back.md): who resumes and starts guests, when that is safe, how one sees its disk grow, and what moving one in costs a database. *Holds.*
 - [each-run-has-an-id](each-run-has-an-id.md): which run a plugged disk or a saved image belongs to. *Holds.*
 - [marks-and-registered-hosts](marks-and-registered-hosts.md): how the log fences late writes on several paths, keeps hosts with old caches out, and holds reservations. *Holds.*
@@ -210,7 +213,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [catalog-on-etcd](catalog-on-etcd.md): one active manager of several, and a log in etcd. *Holds.*
 - [status-names-causes](status-names-causes.md): one cut link, not 12,000 sick groups. *Holds.*
 - [console-asks-for-a-page](console-asks-for-a-page.md): a live view that does not slow the manager. **Partly replaced** by [a-console-that-answers](a-console-that-answers.md).
-- [a-console-that-answers](a-console-that-answers.md): a page that cannot look live when it is old, changes through the relay, and metrics that keep a group's slow moments. *Holds.*
+- [a-console-that-answers](a-console-that-answers.md): a page that cannot look live when it is old, changes through the relay, and metrics that keep a group's slow moments. **Partly replaced** by [features-taken-out](features-taken-out.md).
 - [counting-on-the-write-path](counting-on-the-write-path.md): metrics that share no memory. *Holds.*
 - [openapi-from-the-routes](openapi-from-the-routes.md): a document that cannot drift. *Holds.*
 - [unheard-nodes](unheard-nodes.md): a node that has not been heard is never spare. *Holds.*

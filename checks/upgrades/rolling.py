@@ -21,7 +21,7 @@ BLOCK, BLOCKS = 4096, 1024
 # Seconds. It only turns a hang into a failure.
 PATIENCE = 120
 OUTDATED = "the deployment has been upgraded to version"
-ROUTE = "a rolling upgrade from 0.4.0 goes through 0.4.1"
+ROUTE = "a rolling upgrade goes through the last release"
 
 
 class Guest(Qemu):

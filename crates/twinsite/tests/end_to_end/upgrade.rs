@@ -62,7 +62,7 @@ pub(crate) fn expect_whole(lab: &Lab) {
 /// The second start reads what the first has written.
 fn expect_whole_and_working(lab: &Lab) {
     expect_whole(lab);
-    assert_eq!(lab.report("upgrade status")["in_force"], 19);
+    assert_eq!(lab.report("upgrade status")["in_force"], 20);
     lab.admin("upgrade finalize").succeeds();
     lab.control("down").succeeds();
     resume(lab);

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use twinsite_protocol::types::version::{ROUTE, Version};
+
 use crate::harness::nbd::Connection;
 use crate::harness::{Expect, Lab, MIB, SITES, eventually};
 use crate::upgrade::{expect_whole, expected_image, resume, unpacked};
@@ -31,8 +33,7 @@ fn expect_fences(lab: &Lab) {
     }
 }
 
-fn expect_additions_of_0_5(lab: &Lab) {
-    assert_eq!(lab.group("main")["labels"]["owner"], "fares");
+fn expect_additions_of_version_20(lab: &Lab) {
     let secret = fs::read_to_string(lab.path("expected/secret")).unwrap();
     eventually("the host has its secret", || {
         let printed = lab.admin("hosts connect db1").output().unwrap().stdout;
@@ -40,19 +41,20 @@ fn expect_additions_of_0_5(lab: &Lab) {
     });
     let listed = lab.admin("credential list").succeeds();
     assert!(listed.lines().any(|it| it.starts_with("ann ") && it.contains("revoked")), "{listed}");
+    crate::nvme::expect_recorded_reservation(lab, &expected_image(lab, "reserved"));
 }
 
-/// The lab resumes at version `first`. The second start reads what version 20 has written.
-fn resumes(fixture: &str, first: u16) {
+/// The release ran at version `stored`. The second start reads what the newest version has written.
+fn resumes(fixture: &str, stored: u16) {
     let lab = unpacked(fixture);
     resume(&lab);
     lab.admin("resync cap none").succeeds();
-    for version in [first, 20] {
+    for version in [Version::OLDEST.0, Version::NEWEST.0] {
         expect_whole(&lab);
         expect_snapshots(&lab);
         expect_fences(&lab);
-        if first >= 20 {
-            expect_additions_of_0_5(&lab);
+        if stored >= 20 {
+            expect_additions_of_version_20(&lab);
         }
         assert_eq!(lab.report("upgrade status")["in_force"], version);
         lab.admin("upgrade finalize").succeeds();
@@ -70,7 +72,7 @@ fn its_backups_are_restored(fixture: &str, version: u16) {
     assert_eq!(lab.report("catalog restore backup.json")["groups"], 2);
     lab.admin("resync cap none").succeeds();
     lab.expect_mirrored("main", "grown", &expected_image(&lab, "grown"));
-    assert_eq!(lab.report("upgrade status")["in_force"], version);
+    assert_eq!(lab.report("upgrade status")["in_force"], Version::OLDEST.0);
     for point in [1, 2] {
         let to = format!("--group promoted --suffix -{point} --gateway {}", lab.gateway("a"));
         lab.admin(&format!("backup restore group-backup --point {point} {to}")).succeeds();
@@ -111,7 +113,7 @@ macro_rules! releases {
     )*};
 }
 
-releases!(v0_4_0: "0.4.0" at 19, v0_4_1: "0.4.1" at 19, v0_5_0: "0.5.0" at 20);
+releases!(v0_4_0: "0.4.0" at 18, v0_4_1: "0.4.1" at 19, version_20: "342a106d" at 20);
 
 #[test]
 fn a_folder_of_0_4_0_is_untouched_until_a_manager_has_gone_on() {
@@ -125,7 +127,7 @@ fn a_folder_of_0_4_0_is_untouched_until_a_manager_has_gone_on() {
 
     lab.control("start a-node-0").succeeds();
     let log = || fs::read_to_string(lab.path("lab/logs/a-node-0.log")).unwrap_or_default();
-    eventually("the node says what it awaits", || log().contains("goes through 0.4.1"));
+    eventually("the node says what it awaits", || log().contains(ROUTE));
     lab.run("diff", "-r before lab/a-node-0").succeeds();
     lab.control("start manager-0").succeeds();
     eventually("the node goes on", || log().contains("the node is up"));

@@ -70,6 +70,25 @@ fn status<T>(result: Result<T, Error>) -> Status {
     }
 }
 
+/// The lab of a fixture has the volume `reserved`, which its host `db2` has reserved. The writes repeat the `image`.
+pub(crate) fn expect_recorded_reservation(lab: &Lab, image: &[u8]) {
+    let (subsystem, id) = namespace(lab, "reserved");
+    let recorded = std::fs::read_to_string(lab.path("expected/namespace")).unwrap();
+    assert_eq!(format!("{subsystem} {id}"), recorded);
+    let host = Host {
+        name: "nqn.2014-08.com.example:db2".parse().unwrap(),
+        id: std::array::from_fn(|at| at as u8 + 1),
+        digests: Digests { header: false, data: false },
+        keep_alive: Duration::ZERO,
+        secrets: None,
+        seed: rand::random(),
+    };
+    let mut path = Path::open(lab, "b", &host, "reserved");
+    eventually("the path serves", || !path.is(Access::Inaccessible));
+    assert_eq!(path.write(image[0]), Status::SUCCESS);
+    assert!(lab.connect("a", "reserved").write(0, &image[..BLOCK]).is_err());
+}
+
 /// One controller, and a namespace of it.
 struct Path {
     admin: Session<TcpStream>,
