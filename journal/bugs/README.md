@@ -8,6 +8,7 @@ A letter and a number name a bug that a search found. The others were found whil
 |---|---|
 | Of `74beba3`, before 0.3 | L is lost data or a wrong answer, S a false statement about safety, H a hang or an outage, X a security hole, and T a test that failed now and then. |
 | Of `a975e638`, which is 0.4.0 | E is lost data or a wrong answer, G concerns guests, F is a disk that fills or a copy that never returns, W an error where a host should wait, and V security or a false answer to the operator. U comes from a review of the documents. |
+| Of `342a106d` | The numbers begin at 101. R is an undone write on a shared volume, Z a fenced or wrong host, L erased data or a false word, H a stop at the limits, G a sound host that is refused, X a security hole, and S a step of the manual that fails. |
 
 ## Fencing and late writes
 - [L7](L7-closed-connection.md): A closed connection's write lands over a newer, acknowledged one.
@@ -142,6 +143,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [stray-writer-waits-out-a-limited-guest](new-stray-writer-waits-out-a-limited-guest.md): A stray writer at a limited guest's own gateway took its disk.
 
 ## Disks and storage
+- [L106](L106-keys-before-they-are-durable.md): A rotation locks a node out, or destroys the only key of diverged data.
 - [L4](L4-passing-read-error.md): One read that failed in passing destroyed blocks that were intact.
 - [L5](L5-read-error-in-recovery.md): Two reads that failed in passing during recovery cut the journal or emptied the node.
 - [L12](L12-journal-end.md): One fault at the end of the journal lost durable records with no report of damage.
@@ -454,6 +456,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [certificates-expire-unannounced](new-certificates-expire-unannounced.md): `status` does not warn before certificates expire.
 
 ## Security
+- [X103](X103-two-parties-with-one-name.md): A gateway joins under a host's name, and a credential takes the witness's.
 - [X1](X1-stranger-stops-gateway.md): A caller with no credential could stop all I/O through a gateway.
 - [X2](X2-node-destroys-other-groups.md): One node's credential could destroy the data of unrelated groups, at both sites.
 - [X3](X3-witness-removes-every-node.md): One call with a witness's credential removed every node for good.
