@@ -374,6 +374,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [G103](G103-restore-beside-an-nvme-host.md): An NVMe host was offered a restore's unfinished volume, and kept it open.
 
 ## The manager and the catalog
+- [H101](H101-a-large-node-is-not-heard.md): The manager refuses a large node's reports, so the writes at risk go unreported.
 - [L6](L6-forgotten-groups.md): The manager ignored the groups and volumes that the nodes reported and its catalog lacked.
 - [L17](L17-only-current-copy-removed.md): `node remove`, and the runbook's check before a wipe, accepted the node that had the only current copy.
 - [L18](L18-failed-commit-runs-later.md): A `volume delete` that had failed was carried out at the manager's next restart.

@@ -125,6 +125,12 @@ pub fn len(value: &impl Serialize) -> usize {
         .unwrap_or_else(|_| HEADER_LEN + named(value).len())
 }
 
+/// The length of a value without the names of its fields, whichever encoding it needs.
+pub fn len_without_names(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value)
+        .unwrap_or_else(|_| rmp_serde::to_vec(value).expect(ENCODABLE).len())
+}
+
 fn named(value: &impl Serialize) -> Vec<u8> {
     rmp_serde::to_vec_named(value).expect(ENCODABLE)
 }

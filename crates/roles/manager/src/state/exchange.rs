@@ -26,7 +26,7 @@ use twinsite_protocol::witness::Recollection;
 
 use super::State;
 use super::orders::{Orders, Reminders};
-use super::report_cache::too_much;
+use super::report_cache::{allowance, too_much};
 use super::reports::GatewayCall;
 use crate::catalog::Node;
 use crate::clock;
@@ -114,11 +114,15 @@ impl Role for Nodes {
             state.hear_traffic(node, traffic);
             state.usage.forget_copies(node, &copies.gone);
             let report_cache = &mut state.reports.nodes[&call.id];
+            let placed = |it: &crate::catalog::Group| {
+                it.holders().filter(|it| it.node.disk() == call.id).count()
+            };
+            let allowed = LazyCell::new(|| allowance(state.wanted.groups(), placed));
             routine +=
                 copies.changed.iter().filter(|it| report_cache.differs_only_in_scrub(it)).count();
             let mut groups =
-                report_cache.merge(copies, |copy| copy.group, |it| (it, node.lane()))?;
-            groups.extend(state.reports.merge_diverged(node, diverged)?);
+                report_cache.merge(copies, |copy| copy.group, |it| (it, node.lane()), &allowed)?;
+            groups.extend(state.reports.merge_diverged(node, diverged, &allowed)?);
             state.hear_usage(node, usage);
             changed.extend(groups.into_iter().map(|group| (group, node)));
         }
@@ -251,7 +255,8 @@ impl Role for Witnesses {
         groups.gone.extend(invalid.map(|it| it.group));
         notices.retain(|(_, notice)| validate_notice(notice).is_ok());
         let has_large = groups.changed.iter().any(|status| square_at_witness(status) > 0);
-        let changed = report_cache.merge(groups, |status| status.group, |group| group)?;
+        let allowed = LazyCell::new(|| allowance(state.wanted.groups(), |_| 1));
+        let changed = report_cache.merge(groups, |status| status.group, |group| group, &allowed)?;
         if has_large {
             state.limit_unlisted_groups_of_witness(call.id)?;
         }

@@ -4,6 +4,7 @@
 //! Its age is measured from the stamp, on the manager's own clock, so a report that the network
 //! delayed never looks fresher than it is.
 
+use std::cell::LazyCell;
 use std::hash::Hash;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use twinsite_protocol::util::codec;
 use twinsite_protocol::util::tables::Map;
 
 use super::empty_nodes::EmptyStart;
+use crate::catalog::Group;
 use crate::error::Error;
 
 /// The time since the manager started.
@@ -23,12 +25,26 @@ pub(crate) type Moment = Duration;
 /// How long a report counts as fresh. A process with no fresher report is *silent*.
 pub(crate) const REPORT_TTL: Duration = twinsite_api::sync::wire::REPORT_TTL;
 
-/// The most that the statuses of one process may weigh. Anybody can make up groups to report.
+/// The most that the statuses of one process may weigh beyond its [`allowance`]. Anybody can make up
+/// groups to report.
 const WEIGHT_MAX: usize = 256 << 20;
+
+/// What a status may weigh, and how much more for each placement, volume and snapshot of its group.
+const STATUS_ALLOWANCE: usize = 64 << 10;
+const ITEM_ALLOWANCE: usize = 4 << 10;
+
+/// What the statuses may weigh that the catalog calls for, if there are so many `of` each group.
+pub(super) fn allowance<'a>(
+    groups: impl Iterator<Item = &'a Group>,
+    of: impl Fn(&Group) -> usize,
+) -> usize {
+    let items = |it: &Group| it.holders().count() + it.volumes.len() + it.snapshots.len();
+    groups.map(|it| of(it) * (STATUS_ALLOWANCE + ITEM_ALLOWANCE * items(it))).sum()
+}
 
 /// About how many bytes a status takes in memory, at most.
 pub(super) fn weight<Status: Serialize>(status: &Status) -> usize {
-    size_of::<Status>() + 8 * codec::len(status)
+    size_of::<Status>() + 8 * codec::len_without_names(status)
 }
 
 pub(super) fn too_much() -> Error {
@@ -110,6 +126,7 @@ impl<Status, Key: Eq + Hash> ReportCache<Status, Key> {
         changes: Changes<Status>,
         group_of: fn(&Status) -> GroupId,
         key: impl Fn(GroupId) -> Key,
+        allowance: &LazyCell<usize, impl FnOnce() -> usize>,
     ) -> Result<Vec<GroupId>, Error>
     where
         Status: Serialize,
@@ -122,7 +139,7 @@ impl<Status, Key: Eq + Hash> ReportCache<Status, Key> {
             self.weight += weight(&status);
             self.weight -=
                 self.groups.insert(key(group_of(&status)), status).as_ref().map_or(0, weight);
-            if self.weight > WEIGHT_MAX {
+            if self.weight > WEIGHT_MAX && self.weight - WEIGHT_MAX > **allowance {
                 *self = ReportCache::default();
                 return Err(too_much());
             }
@@ -187,16 +204,30 @@ mod tests {
     }
 
     #[test]
-    fn one_process_cannot_add_groups_without_end() {
+    fn one_process_can_add_what_the_catalog_calls_for_but_not_groups_without_end() {
         let mut report_cache = ReportCache::default();
-        let mut add = |group| {
+        let mut add = |group, allowed: usize| {
             let changed = vec![(GroupId(group), "x".repeat(1 << 20))];
-            report_cache
-                .merge(Changes { changed, gone: Vec::new() }, |status| status.0, |it| it)
-                .is_ok()
+            let (changes, allowed) =
+                (Changes { changed, gone: Vec::new() }, LazyCell::new(|| allowed));
+            report_cache.merge(changes, |status| status.0, |it| it, &allowed).is_ok()
         };
-        assert!((0..100).all(|_| add(0)));
-        assert!(!(0..100).all(add));
+        assert!((0..100).all(|_| add(0, 0)));
+        assert!(!(0..100).all(|it| add(it, 0)));
+        assert!((0..100).all(|it| add(it, 800 << 20)));
+        assert!(!(100..200).all(|it| add(it, 800 << 20)));
+    }
+
+    #[test]
+    fn the_names_of_fields_weigh_nothing() {
+        #[derive(Serialize)]
+        struct Status {
+            #[serde(with = "twinsite_protocol::util::since_20")]
+            a_field_that_only_the_tagged_encoding_has: u8,
+        }
+        let weigh =
+            |it| weight(&[0; 32].map(|_| Status { a_field_that_only_the_tagged_encoding_has: it }));
+        assert!(weigh(1) <= weigh(0) + 32 * 32);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! A node reports all its lanes at once. So a question about the process may name any of its lanes,
 //! and a lane that it does not run counts as heard, and as empty.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
@@ -23,7 +24,7 @@ use super::report_cache::{
 use crate::catalog::Group;
 use crate::error::Error;
 
-/// The most that one node's statuses of diverged extents may [weigh](weight).
+/// The most that one node's statuses of diverged extents may [weigh](weight) beyond its allowance.
 const DIVERGED_WEIGHT_MAX: usize = 128 << 20;
 
 const INDEXED_GROUPS_MAX: usize = 1 << 20;
@@ -189,6 +190,7 @@ impl Reports {
         &mut self,
         node: NodeId,
         changes: Changes<DivergedStatus>,
+        allowance: &LazyCell<usize, impl FnOnce() -> usize>,
     ) -> Result<Vec<GroupId>, Error> {
         let kept = self.diverged.entry(node.disk()).or_default();
         changes.gone.iter().for_each(|group| _ = kept.swap_remove(&(*group, node.lane())));
@@ -196,7 +198,8 @@ impl Reports {
         kept.extend(
             changes.changed.into_iter().map(|status| ((status.group, node.lane()), status)),
         );
-        if !changed.is_empty() && kept.values().map(weight).sum::<usize>() > DIVERGED_WEIGHT_MAX {
+        let total = if changed.is_empty() { 0 } else { kept.values().map(weight).sum::<usize>() };
+        if total > DIVERGED_WEIGHT_MAX && total - DIVERGED_WEIGHT_MAX > **allowance {
             self.diverged.swap_remove(&node.disk());
             self.nodes.swap_remove(&node.disk());
             return Err(too_much());
