@@ -75,6 +75,16 @@ pub enum Way {
     Within(Site),
 }
 
+impl Way {
+    /// The joiner's site.
+    pub(crate) fn ends_at(self) -> Site {
+        match self {
+            Way::Across(from) => from.other(),
+            Way::Within(site) => site,
+        }
+    }
+}
+
 /// What a source tells the witness about one resync, in order to get a [`Turn`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Need {

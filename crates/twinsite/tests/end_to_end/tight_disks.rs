@@ -90,3 +90,31 @@ fn the_reserve_holds_through_trims_snapshots_clones_and_resyncs_and_all_space_re
     lab.wait_in_sync();
     eventually("the space is back", || NODES.iter().all(|it| taken_bytes(&lab, it) < 24 * MIB));
 }
+
+#[test]
+fn an_empty_node_is_refilled_while_its_neighbour_is_down() {
+    let lab = Lab::unstarted();
+    lab.control("up --detach --nodes-per-site 2 --lanes 1 --journal-size 16MiB").succeeds();
+    lab.admin("group create g --prefer a --shards 2").succeeds();
+    // Each shard needs over a quarter of the small disk.
+    for volume in ["v", "w"] {
+        lab.admin(&format!("volume create {volume} --group g --size 80MiB")).succeeds();
+        lab.fill("a", volume, 0, 80 * MIB);
+    }
+    lab.wait_in_sync();
+    for step in ["kill b-node-0", "kill b-node-1"] {
+        lab.control(step).succeeds();
+    }
+    lab.wait_alone_at("g", "a");
+    for step in ["wipe b-node-0", "disk-fault b-node-0 small", "start b-node-0"] {
+        lab.control(step).succeeds();
+    }
+    eventually("its copy is in sync", || {
+        let copies = lab.group("g")["copies"].take();
+        copies
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["node"] == "b-node-0" && it["in_sync"] == true)
+    });
+}

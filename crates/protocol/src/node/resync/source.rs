@@ -535,7 +535,12 @@ impl Source {
         Some(Need {
             joiner: self.joiner,
             shard: cx.durable.placement.shard,
-            shards: self.lockstep.as_ref().map_or(1, |it| it.shards),
+            // The witness announces no backlog once the shards need not wait for each other.
+            shards: self
+                .lockstep
+                .as_ref()
+                .filter(|it| it.group_backlog.is_some())
+                .map_or(1, |it| it.shards),
             way: if is_near { Way::Within(site) } else { Way::Across(site) },
             importance: self.importance,
             left: dirty_log.data_bytes().min(Need::BYTES_MAX),

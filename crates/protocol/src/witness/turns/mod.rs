@@ -111,6 +111,7 @@ struct Room {
     may_shrink: bool,
     /// Whether more sources may be heard.
     may_grow: bool,
+    way: Way,
 }
 
 struct Group {
@@ -163,17 +164,25 @@ impl Group {
         self.sources.iter().any(Source::is_active)
     }
 
-    /// Whether the disks that `count` take a copy of every shard that must join with the others.
-    fn is_covered(&self, count: impl Fn(NodeId) -> bool) -> bool {
-        let counted = self.sources.iter().filter(|it| count(it.need.joiner.disk()));
-        let mut shards = Vec::from_iter(counted.map(|it| it.need.shard));
+    /// Whether the disks that `count` take a copy of every shard that must join with the others of this
+    /// `way`. Those of the other site are admitted without them.
+    fn is_covered(&self, way: Way, count: impl Fn(NodeId) -> bool) -> bool {
+        let needs = || {
+            self.sources.iter().map(|it| &it.need).filter(|it| it.way.ends_at() == way.ends_at())
+        };
+        let mut shards =
+            Vec::from_iter(needs().filter(|it| count(it.joiner.disk())).map(|it| it.shard));
         shards.sort_unstable();
         shards.dedup();
-        self.sources.iter().all(|it| usize::from(it.need.shards) <= shards.len())
+        needs().all(|it| usize::from(it.shards) <= shards.len())
+    }
+
+    fn can_end_anywhere(&self) -> bool {
+        self.sources.iter().any(|it| self.is_covered(it.need.way, |_| true))
     }
 
     fn rooms(&self, now: Instant) -> SmallVec<Room> {
-        let may_grow = now < self.first_heard + GATHERING || !self.is_covered(|_| true);
+        let is_gathering = now < self.first_heard + GATHERING;
         // It may wait for its admission for any time.
         let has_ended = self.sources.iter().all(|it| it.need.is_ending);
         let unwritten_max = if has_ended { 0 } else { UNWRITTEN_MAX };
@@ -187,7 +196,8 @@ impl Group {
                     unwritten: 0,
                     free: u64::MAX,
                     may_shrink: false,
-                    may_grow,
+                    may_grow: is_gathering || !self.is_covered(need.way, |_| true),
+                    way: need.way,
                 });
             }
             for room in rooms.iter_mut().filter(|it| it.disk == disk) {
@@ -227,9 +237,17 @@ impl Promises {
             let rest = it.free.saturating_sub(self.0.get(&it.disk).copied().unwrap_or(0));
             it.bytes <= if it.may_grow { rest / PLENTY_PARTS } else { rest }
         };
-        let disks = SmallVec::from_iter(rooms.iter().filter(fits).map(|it| it.disk));
-        let is_of_use = group.is_covered(|it| disks.contains(&it)) || !group.is_covered(|_| true);
-        if is_of_use { disks } else { SmallVec::new() }
+        let disks = SmallVec::<_>::from_iter(rooms.iter().filter(fits).map(|it| it.disk));
+        let is_of_use = |room: &&Room| {
+            group.is_covered(room.way, |it| disks.contains(&it))
+                || !group.is_covered(room.way, |_| true)
+        };
+        rooms
+            .iter()
+            .filter(|it| disks.contains(&it.disk))
+            .filter(is_of_use)
+            .map(|it| it.disk)
+            .collect()
     }
 
     fn add<'a>(&mut self, rooms: impl Iterator<Item = &'a Room>) {
@@ -310,7 +328,7 @@ impl Turns {
         let mut queue = Vec::from_iter(self.groups.iter_mut().map(|(id, group)| {
             let rank = group.rank(self.routes[&group.way()].mean_write_rate());
             // The bits of positive numbers are in their order.
-            let key = (!group.is_covered(|_| true), group.class(), rank.to_bits());
+            let key = (!group.can_end_anywhere(), group.class(), rank.to_bits());
             Candidate { id: *id, key, rooms: group.rooms(now), group, fitting: None }
         }));
         let mut promises = Promises::default();

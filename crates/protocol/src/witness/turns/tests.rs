@@ -134,3 +134,17 @@ fn a_group_that_seems_not_to_fit_keeps_its_room_until_it_has_stopped_and_said_so
     assert_eq!(hear(10, true), [Turn::Wait, Turn::Wait]);
     assert_eq!(hear(10, true), [Turn::NoRoom, Turn::Go]);
 }
+
+#[test]
+fn a_move_within_one_site_gets_its_turn_whatever_the_other_site_lacks() {
+    let far = Need { shards: 2, free: 200 * MIB, ..need(100 * MIB, 0) };
+    let near = Need { joiner: NodeId(7), shards: 1, way: Way::Within(Site::A), ..far };
+    let other_shard = Need { joiner: NodeId(1001), shard: ShardIndex(1), free: MIB, ..far };
+    for others in [vec![], vec![other_shard]] {
+        let (mut turns, mut told) = (Turns::default(), BTreeMap::new());
+        turns.hear(Instant(0), GroupId(1), NodeId(0), vec![far, near]);
+        turns.hear(Instant(0), GroupId(1), NodeId(1), others);
+        told.extend(turns.tick(Instant(0) + GATHERING).into_iter().map(|it| (it.2, it.3)));
+        assert_eq!([told[&near.joiner], told[&far.joiner]], [Turn::Go, Turn::Wait]);
+    }
+}
