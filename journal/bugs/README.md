@@ -238,6 +238,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [wrong-mtu-found-path-by-path](new-wrong-mtu-found-path-by-path.md): The paths of a link with a wrong MTU were found one after another.
 
 ## Resync and repair
+- [H113](H113-resync-crawls-after-a-trim.md): A resync sticks at 130 KiB/s on an idle link, after a trim or compressible data.
 - [H107](H107-no-turn-while-a-node-is-down.md): While one node is down, a drain or a refill that needs over a quarter of its disk gets no turn.
 - [L1](L1-copy-lacks-blocks.md): A copy that knew that it lacked blocks counted as in sync, and could win a split.
 - [L2](L2-resync-spreads-loss.md): A resync replaced the only good copy of a block with "lost".

@@ -60,6 +60,9 @@ const ROUNDS_ABOVE_TARGET: u32 = 4;
 /// The path counts as full for this long after its queue has last held a chunk back.
 const FULL_FOR: Duration = Duration::from_secs(2);
 
+/// A window that stays this long at a block or less has met two probe pauses, which drain any queue of resync.
+const STUCK_AFTER: Duration = Duration::from_millis(2100);
+
 const PROBE_GAP: Duration = Duration::from_micros(400);
 
 /// The clock's resolution. Round trips are rounded up to it, which avoids division by zero.
@@ -109,6 +112,8 @@ pub(super) struct Throttle {
     rounds_below_target: u32,
     rounds_above_target: u32,
     last_full: Option<Instant>,
+    /// Since when the window has been a block or less, and the shortest round trip of a chunk in that time.
+    stuck: Option<(Instant, Duration)>,
 }
 
 enum Sent {
@@ -146,6 +151,7 @@ impl Default for Throttle {
             rounds_below_target: ROUNDS_BELOW_TARGET,
             rounds_above_target: 0,
             last_full: None,
+            stuck: None,
         }
     }
 }
@@ -213,6 +219,7 @@ impl Throttle {
             Sent::Chunk { bytes } => {
                 self.in_flight -= bytes;
                 self.rtt_estimator.note_chunk(round_trip);
+                self.note_if_stuck(now, round_trip);
                 self.add_to_round(now, sent, round_trip);
                 let excess = bytes.min(BLOCK).saturating_sub(self.window);
                 let pacing_gap = self.base_rtt().mul_f64(excess as f64 / self.window as f64);
@@ -220,6 +227,20 @@ impl Throttle {
             }
             Sent::Probe(Phase::Probing) => self.rtt_estimator.note_probe(sent, round_trip),
             Sent::Probe(_) => {}
+        }
+    }
+
+    fn note_if_stuck(&mut self, now: Instant, round_trip: Duration) {
+        let (since, shortest) = self.stuck.take().unwrap_or((now, round_trip));
+        // After a longer rest, this chunk says nothing of the window.
+        let is_running = now.since(self.pacing_gap.0) < STUCK_AFTER / 2;
+        if self.window > BLOCK || !is_running {
+            return;
+        }
+        if now.since(since) < STUCK_AFTER {
+            self.stuck = Some((since, shortest.min(round_trip)));
+        } else {
+            self.rtt_estimator.note_lone_chunks(shortest.min(round_trip));
         }
     }
 

@@ -39,6 +39,8 @@ struct Sample {
 pub(super) struct RttEstimator {
     best_chunk: Option<Duration>,
     best_probe: Option<Duration>,
+    /// How much longer a full block takes than the best chunk, which may have been tiny on the wire.
+    for_full_block: Duration,
     current_sample: Option<Sample>,
     samples: VecDeque<Sample>,
     base_rtt: Duration,
@@ -60,7 +62,9 @@ impl RttEstimator {
     /// How long the link takes for the smallest chunk, which is one block. It is zero until that is known.
     pub(super) fn block_time(&self) -> Duration {
         let both = self.best_chunk.zip(self.best_probe);
-        both.map_or(Duration::ZERO, |(chunk, probe)| chunk.saturating_sub(probe + HANDLING))
+        both.map_or(Duration::ZERO, |(chunk, probe)| {
+            (chunk + self.for_full_block).saturating_sub(probe + HANDLING)
+        })
     }
 
     pub(super) fn note_chunk(&mut self, round_trip: Duration) {
@@ -74,11 +78,23 @@ impl RttEstimator {
         }
     }
 
+    /// Takes in the shortest round trip of chunks that were too far apart to queue behind each other, over
+    /// several probe pauses. What that exceeds the base by is their own time on the link.
+    pub(super) fn note_lone_chunks(&mut self, shortest: Duration) {
+        self.finish_sample();
+        let more = shortest.saturating_sub(self.base_rtt);
+        self.for_full_block += more;
+        self.base_rtt += more;
+        for sample in &mut self.samples {
+            (sample.shortest, sample.longest) = (sample.shortest + more, sample.longest + more);
+        }
+    }
+
     pub(super) fn note_probe(&mut self, sent: Instant, round_trip: Duration) {
         let Some(best_chunk) = self.best_chunk else { return };
         // A chunk takes longer than a probe because of its size, so that difference is added.
         let for_size = best_chunk.saturating_sub(lower(&mut self.best_probe, round_trip));
-        let took = round_trip + for_size;
+        let took = round_trip + for_size + self.for_full_block;
         if self.current_sample.is_some_and(|sample| sent.since(sample.began) >= 2 * best_chunk) {
             self.finish_sample();
         }

@@ -45,6 +45,8 @@ struct Link {
     /// Each node's throttle, and when its last receipt is due.
     nodes: Vec<(Throttle, Duration)>,
     urgency: Urgency,
+    /// One chunk in so many is a trim, or compresses to nearly nothing.
+    tiny_one_in: Option<u32>,
     /// Since the start. An [`Instant`] is too coarse for one block at 10 Gb/s.
     now: Duration,
     free_at: Duration,
@@ -82,6 +84,7 @@ impl Link {
             live,
             nodes: (0..nodes).map(|node| (throttle(node, live), Duration::ZERO)).collect(),
             urgency: Urgency::Background,
+            tiny_one_in: None,
             now: Duration::ZERO,
             free_at: Duration::ZERO,
             answers: VecDeque::new(),
@@ -127,7 +130,8 @@ impl Link {
         self.nodes[node].0.note_live(now, live_bytes);
         let bytes = self.nodes[node].0.chunk_blocks(self.urgency) * BLOCK;
         while self.nodes[node].0.admit(now, bytes, self.urgency) {
-            self.await_receipt(node, bytes);
+            let is_tiny = self.tiny_one_in.is_some_and(|it| self.rng.next_u32().is_multiple_of(it));
+            self.await_receipt(node, if is_tiny { PROBE_BYTES } else { bytes });
         }
         if self.nodes[node].0.admit_probe(now) {
             self.await_receipt(node, PROBE_BYTES);
@@ -252,6 +256,19 @@ fn a_best_time_that_never_comes_again_does_not_starve_it() {
     link.base += 6 * NOISE;
     link.run(3.0);
     assert!(link.run(2.0).share_of_spare >= 0.8);
+}
+
+#[test]
+fn chunks_that_are_tiny_on_the_wire_do_not_starve_it() {
+    for (gigabits, later) in [(0.1, None), (0.1, Some(300)), (0.02, None)] {
+        let mut link =
+            Link { noise: NOISE / 10, tiny_one_in: Some(1), ..Link::new(gigabits, 0.03, 1) };
+        link.run(0.05);
+        link.tiny_one_in = later;
+        link.run(12.0);
+        let share = link.run(3.0).share_of_spare;
+        assert!(share >= 0.7, "{gigabits} Gb/s, {later:?}: {share}");
+    }
 }
 
 #[test]
