@@ -459,6 +459,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [certificates-expire-unannounced](new-certificates-expire-unannounced.md): `status` does not warn before certificates expire.
 
 ## Security
+- [X101](X101-an-encrypted-group-becomes-plain.md): An encrypted group is rebuilt on a plain node, or backed up in plain text.
 - [X103](X103-two-parties-with-one-name.md): A gateway joins under a host's name, and a credential takes the witness's.
 - [X1](X1-stranger-stops-gateway.md): A caller with no credential could stop all I/O through a gateway.
 - [X2](X2-node-destroys-other-groups.md): One node's credential could destroy the data of unrelated groups, at both sites.

@@ -91,6 +91,32 @@ fn no_file_has_what_hosts_wrote_after_a_cut_a_resync_a_snapshot_and_a_promotion(
     assert_eq!(showing(&lab, "lab"), "");
 }
 
+#[test]
+fn a_node_that_returns_empty_and_without_its_key_gets_no_copy_of_an_encrypted_group() {
+    let (lab, image) = (Lab::up("--encrypt"), &mut vec![0; 4 << 20]);
+    lab.add_volume("v", "g", "a", "4MiB");
+    write(&lab, "a", image, 0, &marked(1, MIB));
+    let path = lab.path("lab/config/b-node-0.toml");
+    let settings = fs::read_to_string(&path).unwrap();
+    let return_empty = |settings: &str| {
+        lab.control("kill b-node-0").succeeds();
+        lab.control("wipe b-node-0").succeeds();
+        fs::write(&path, settings).unwrap();
+        lab.control("start b-node-0").succeeds();
+    };
+    return_empty(&settings.replace("master_key_file", "#"));
+    eventually("the group says why", || {
+        lab.group("g")["warnings"].to_string().contains("b-node-0 gets no copy")
+    });
+    // A later order reaches the node, so it has had all that it is going to get.
+    lab.admin("group create plain --prefer a").succeeds();
+    eventually("that group is in sync", || lab.group("plain")["state"] == "in-sync");
+    lab.wait_alone_at("g", "a");
+    assert_eq!(showing(&lab, "lab"), "");
+    return_empty(&settings);
+    lab.expect_mirrored("g", "v", image);
+}
+
 /// Whoever has renamed the file may have yet to sync that.
 #[test]
 fn a_key_is_not_used_unless_its_file_and_its_name_have_been_synced() {

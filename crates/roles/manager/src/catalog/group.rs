@@ -111,6 +111,9 @@ pub(crate) struct Group {
     /// The highest id of a namespace that any of its volumes has had.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub last_namespace: u32,
+    /// Whether all its copies have once been on nodes that encrypt. No plain node gets one from then on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_encrypted: bool,
 }
 
 fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
@@ -253,6 +256,7 @@ impl Group {
             snapshots: Vec::new(),
             recovered_at: None,
             last_namespace: 0,
+            is_encrypted: false,
             priority: 0,
             reads: Reads::Checked,
             limit: IoLimit::default(),

@@ -410,6 +410,7 @@ fn plan(
                         add_names_of(state, &mut group, &saved);
                         group.volumes.extend(volumes);
                         group.last_namespace = group.last_namespace.max(saved.last_namespace);
+                        group.is_encrypted |= saved.is_encrypted;
                         edits.extend((group != *current).then(|| group.into()));
                     }
                     None if state.wanted.find(&saved.name).is_some() => {

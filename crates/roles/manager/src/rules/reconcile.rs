@@ -59,6 +59,7 @@ fn advance(state: &State, group: &Group) -> Option<Group> {
         .or_else(|| rollback::follow(state, group))
         .or_else(|| rollback::end_hold(state, group))
         .or_else(|| restores::follow(state, group))
+        .or_else(|| encryption::follow(state, group))
         .or_else(|| relocation::forget_cancelled(state, group))
         .or_else(|| super::attachments::recover(state, group))
         .or_else(|| nvme::completed(state, group))

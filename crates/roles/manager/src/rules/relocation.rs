@@ -58,6 +58,7 @@ pub(crate) fn placer_without(state: &State, down: Option<Site>) -> Placer {
     let mut placer = Placer::new(infos.collect(), state.loads());
     placer.encrypts_new_shards = Site::BOTH.map(|site| encryption::is_used_at(state, site));
     for group in state.wanted.groups() {
+        placer.encrypted.extend(encryption::is_required(state, group).then_some(group.id));
         let config = state.config(group.id);
         let has_been_in =
             |placement| config.is_none_or(|config| config.placements().any(|it| it == placement));

@@ -21,7 +21,6 @@ use twinsite_protocol::types::ids::{GatewayId, GroupId, Lane, NodeId, Peer, Witn
 use twinsite_protocol::types::status::{
     Arbitration, GroupStatus, ReplicaState, ReplicaStatus, Rule,
 };
-use twinsite_protocol::types::version::Version;
 use twinsite_protocol::witness::Recollection;
 
 use super::State;
@@ -31,6 +30,7 @@ use super::reports::GatewayCall;
 use crate::catalog::Node;
 use crate::clock;
 use crate::error::Error;
+use crate::rules::encryption;
 use crate::rules::scopes::Bearer;
 
 /// The manager's handling of one kind of process in the sync protocol.
@@ -87,6 +87,9 @@ impl Role for Nodes {
         // the wrong site.
         state.check_site(node)?;
         let report_cache = state.reports.nodes.entry(call.id).or_default();
+        if !report_cache.is_from(call.run) {
+            state.reports.measured.remove(&call.id);
+        }
         let Some(report) = call.report else {
             return Ok(CallOutcome::nothing(!report_cache.is_from(call.run)));
         };
@@ -136,6 +139,7 @@ impl Role for Nodes {
             state.release_keeper(call.id);
         }
         let disk_before = state.reports.disk(call.id);
+        state.reports.measured.extend(disk.map(|_| call.id));
         state.reports.disks.extend(disk.map(|disk| (call.id, disk)));
         match is_new_run {
             true => state.judge_start(call.id, disk_before, had_volumes),
@@ -158,17 +162,19 @@ impl Role for Nodes {
     }
 
     fn orders(state: &State, id: NodeId, version: u64) -> (Vec<Self::Order>, u64) {
-        let feed = state.orders.nodes.get(&id);
-        let in_force = |(lane, mut order)| {
-            if let NodeOrder::Layout(layout) = &mut order
-                && state.versions.in_force.get() < Version::TAGGED
-            {
-                layout.snapshots.convert_to_19();
-            }
-            (lane, order)
+        let Some(feed) = state.orders.nodes.get(&id) else { return Default::default() };
+        let places_encrypted = |(_, order): &(Lane, NodeOrder)| {
+            let NodeOrder::Layout(layout) = order else { return false };
+            state.wanted.get(layout.group).is_some_and(|it| it.is_encrypted && it.is_placed_on(id))
         };
-        feed.map(|feed| (feed.since(version).cloned().map(in_force).collect(), feed.version()))
-            .unwrap_or_default()
+        let mut orders = Vec::from_iter(feed.since(version).cloned());
+        // An earlier run's word does not count, since the node may have started empty and without its key.
+        if !state.reports.measured.contains(&id) && orders.iter().any(places_encrypted) {
+            return (Vec::new(), version);
+        } else if !encryption::surely_encrypts(state, id) {
+            orders.retain(|it| !places_encrypted(it));
+        }
+        (orders, feed.version())
     }
 }
 

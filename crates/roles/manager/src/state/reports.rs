@@ -52,6 +52,8 @@ pub(crate) struct Reports {
     pub twins: super::twins::Twins,
     /// The node removals that each process enforces, with the time of its latest accepted call.
     pub removals: BTreeMap<Peer, (Moment, Removals)>,
+    /// The nodes whose present run has reported its disk.
+    pub(super) measured: std::collections::BTreeSet<NodeId>,
     /// How many of the revoked names it had saved by that call.
     pub revocations: BTreeMap<Peer, usize>,
     /// The revisions of the scopes that each has saved, added up.

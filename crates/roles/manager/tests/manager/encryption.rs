@@ -62,3 +62,20 @@ fn a_silent_node_may_encrypt_unless_the_catalog_or_its_backup_says_otherwise() {
     lab.client.restore_catalog(late).unwrap();
     assert!(lab.group().encrypted);
 }
+
+#[test]
+fn a_lost_node_of_which_nothing_is_known_leaves_no_plain_copy_of_an_encrypted_group() {
+    let mut lab = Deployment::new(2);
+    [A0, B0].into_iter().for_each(|node| restart_encrypting(&mut lab, node));
+    lab.create_group("g", GroupOptions::default()).unwrap();
+    lab.create_volume("v", MIB).unwrap();
+    lab.settings.repair_after_seconds = Some(1);
+    lab.nodes.remove(&A0);
+    lab.arbitrate(&[Site::B], Rule::Silence);
+    lab.lose_catalog(LONG);
+    eventually(1, || lab.client.status().unwrap().encrypted_nodes.len());
+    lab.client.adopt_unlisted().unwrap();
+    eventually(true, || lab.group().warnings.concat().contains("on a-node-0 is encrypted"));
+    let nodes = lab.client.nodes().unwrap().nodes.into_iter();
+    assert_eq!(Vec::from_iter(nodes.filter(|it| it.copies > 0).map(|it| it.id)), [A0, B0]);
+}

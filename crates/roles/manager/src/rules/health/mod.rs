@@ -73,7 +73,8 @@ pub(crate) fn view_with_unlisted(state: &State, group: &Group, unlisted: usize) 
         state.reconfig_debounce.has_waited(group.id, &view.waiting_for, state.now).as_secs();
     view.written_elsewhere = state.writers.are_elsewhere(group);
     let holders = || group.holders().map(|it| it.node);
-    view.encrypted = holders().any(|it| super::encryption::surely_encrypts(state, it));
+    view.encrypted =
+        group.is_encrypted || holders().any(|it| super::encryption::surely_encrypts(state, it));
     view.encryption_unknown_at =
         state.fleet.names(holders().filter(|it| super::encryption::encrypts(state, *it).is_none()));
     view.warnings.extend(super::encryption::warnings(state, group));

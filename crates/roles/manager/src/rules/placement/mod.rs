@@ -72,6 +72,8 @@ pub(crate) struct Placer {
     loads: Loads,
     /// For each site, whether new shards go only to nodes that encrypt.
     pub encrypts_new_shards: [bool; 2],
+    /// The groups whose copies go only to such nodes.
+    pub encrypted: std::collections::HashSet<twinsite_protocol::types::ids::GroupId>,
 }
 
 /// One node's failure domains and capacity, and the load that it has been given.
@@ -135,6 +137,7 @@ impl Placer {
             sites: Default::default(),
             loads,
             encrypts_new_shards: [false; 2],
+            encrypted: Default::default(),
         };
         for (index, info) in infos.into_iter().enumerate() {
             let capacity = info.capacity_bytes.max(1) as f64;
@@ -266,6 +269,11 @@ impl Placer {
             .reduce(|best, next| if next.1 < best.1 { next } else { best })
     }
 
+    /// Whether a copy that replaces or doubles the one on `from` needs a node that encrypts.
+    fn must_encrypt(&self, group: &Group, from: Option<usize>) -> bool {
+        self.encrypted.contains(&group.id) || from.is_some_and(|it| self.nodes[it].encrypts)
+    }
+
     /// Whether `to` is free to take a copy that nobody has asked to move, and keeps the copies as far apart.
     fn could_take(
         &self,
@@ -279,7 +287,7 @@ impl Placer {
         let mut lanes = group.holders().map(|it| it.node).chain(former.iter().copied());
         !node.has_a_move()
             && !node.unreached
-            && node.encrypts >= self.nodes[from].encrypts
+            && node.encrypts >= self.must_encrypt(group, Some(from))
             && lanes.all(|lane| lane.disk() != node.node)
             && self.shared_domain(to, peers) <= self.shared_domain(from, peers)
     }

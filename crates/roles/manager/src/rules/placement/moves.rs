@@ -79,7 +79,7 @@ impl Placer {
             peers: &peers,
             copies_per_site,
             reason: Some(reason),
-            must_encrypt: old.is_some_and(|it| self.nodes[it].encrypts),
+            must_encrypt: self.must_encrypt(group, old),
         };
 
         // Rank the nodes without the old placement, because its partnerships will end with the
@@ -152,7 +152,7 @@ impl Placer {
             peers: &peers,
             copies_per_site: 2,
             reason: None,
-            must_encrypt: self.nodes[self.index(first.node)?].encrypts,
+            must_encrypt: self.must_encrypt(group, self.index(first.node)),
         };
         let (new, _) = self.choose(&request, &taken)?;
         self.add_placement(new, &peers, weight);
