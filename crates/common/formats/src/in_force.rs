@@ -208,7 +208,9 @@ mod tests {
         new.learn(NEW);
         new.learn(OLD);
         await_mark(&new, NEW);
-        assert!(start(OLD).unwrap_err().to_string().contains("upgraded to version 20"));
+        assert!(
+            start(OLD).unwrap_err().to_string().contains(&format!("upgraded to version {NEW}"))
+        );
         assert_eq!([new.versions(), start(NEW).unwrap().versions()], [Versions::only(NEW); 2]);
     }
 

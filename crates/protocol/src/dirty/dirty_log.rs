@@ -117,7 +117,7 @@ impl InFlight {
 
 /// An older log is raised before it serves, and its ancestry is then recalled.
 fn keeps_ancestry(log: &Log) -> bool {
-    log.version() >= Version::OLDEST
+    log.version() >= Version::SAFEGUARDS
 }
 
 fn total(extents: &[Extent]) -> u64 {

@@ -42,7 +42,6 @@ where
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::version::Version;
     use crate::util::codec::{Codec, from_bytes, take_message};
     use crate::util::since_21;
 
@@ -70,7 +69,5 @@ mod tests {
                 assert_eq!(take_message(&codec.encode(&value)), Ok((value, &[][..])));
             }
         }
-        let needs = [None, Some(0)].map(|run| Version::needed_by(&new(run)));
-        assert_eq!(needs, [Version::FIRST, Version::FACTS]);
     }
 }

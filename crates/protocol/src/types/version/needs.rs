@@ -182,5 +182,12 @@ mod tests {
         struct Seat(#[serde(with = "since_20")] Option<u16>);
         let needs = |owner| of(&vec![Seat(None), Seat(owner)], &[]);
         assert_eq!([None, Some(0)].map(needs), [Version::FIRST, Version::TAGGED]);
+
+        #[derive(Serialize)]
+        struct Run {
+            #[serde(with = "since_21", skip_serializing_if = "since_21::is_unused")]
+            id: u8,
+        }
+        assert_eq!([0, 1].map(|id| of(&Run { id }, &[])), [Version::FIRST, Version::FACTS]);
     }
 }

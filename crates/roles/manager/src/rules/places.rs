@@ -140,6 +140,5 @@ fn each_kind_of_snapshot_leaves_places_to_the_next() {
             group.snapshots.len()
         })
     };
-    assert_eq!(filled_by_each(Version::SAFEGUARDS), [64; 4]);
     assert_eq!(filled_by_each(Version::TAGGED), [248, 252, 254, 256]);
 }

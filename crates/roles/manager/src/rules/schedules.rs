@@ -216,7 +216,7 @@ fn what_is_kept_for_an_absent_site_leaves_a_place_for_the_next_snapshot() {
         }));
         surplus(&State::new(Vec::new(), Vec::new()), &group)
     };
-    assert_eq!([55, 58].map(deleted_beside), [vec![], vec![SnapshotOrder(0)]]);
+    assert_eq!([247, 250].map(deleted_beside), [vec![], vec![SnapshotOrder(0)]]);
 }
 
 /// A manager whose count is 100 hours behind the dates of 42 hourly snapshots, each locked for an hour.
@@ -267,7 +267,7 @@ fn locks_that_outlast_their_date_stay_but_leave_the_last_places_free() {
     let (state, mut group) = after_100_uncounted_hours();
     assert_eq!(surplus(&state, &group), []);
     let by_hand = Snapshot { schedule: None, ..group.snapshots[0].clone() };
-    let is_due = [60, 61].map(|taken| {
+    let is_due = [252, 253].map(|taken| {
         group.snapshots.resize(taken, by_hand.clone());
         due(&state, &group).is_some()
     });

@@ -355,14 +355,6 @@ fn a_repeat_is_refused_by_way_of_a_gateway_that_has_missed_the_finalising() {
     assert_eq!([(); 2].map(|()| fixture.put_until(path, PATIENCE)), REFUSED_ONCE);
 }
 
-#[test]
-fn no_path_opens_before_an_upgrade_is_finalised() {
-    let mut fixture = Fixture::of_version(Version::OLDEST, Access::Auto);
-    let path = fixture.open_path(1, Site::A);
-    assert_eq!(fixture.socket(path).greeting, Some(Err(Failure::Unavailable)));
-    assert!(fixture.changes.is_empty());
-}
-
 /// A host with one write in flight is silent throughout a failover, after which that write is sent again.
 fn hold_up_a_write(access: Access, keep_alive: u64) -> (Fixture, ConnectionId, Tag) {
     let mut fixture = Fixture::new(access);
