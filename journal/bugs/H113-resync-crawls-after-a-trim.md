@@ -14,7 +14,9 @@
 | Forget old minima | The next tiny chunk closes the window again. |
 | Use a low quantile of recent round trips | That includes the resync's own queue, so the base would creep up. |
 | Pad some probes to a block | It needs a new message, and padding that does not compress. |
-| **Learn the allowance while the window is closed** | After 2.1 s at a block or less, two pauses have drained any queue of resync. What the quickest chunk of that time exceeds the base by is added to it, and tiny chunks do not take that back. |
+| **Learn the allowance while the window is closed** | After 2.1 s at a block or less, two pauses have drained any queue of resync. What the quickest chunk of that time exceeds all its probes by is added to the base, and tiny chunks do not take that back. |
+
+The first version compared that chunk with the base itself. It then took an overload or a longer route for a slow link, and failed the two tests of those.
 
 **Test.** `chunks_that_are_tiny_on_the_wire_do_not_starve_it`.
 

@@ -240,7 +240,7 @@ impl Throttle {
         if now.since(since) < STUCK_AFTER {
             self.stuck = Some((since, shortest.min(round_trip)));
         } else {
-            self.rtt_estimator.note_lone_chunks(shortest.min(round_trip));
+            self.rtt_estimator.note_lone_chunks(since, shortest.min(round_trip));
         }
     }
 

@@ -79,10 +79,12 @@ impl RttEstimator {
     }
 
     /// Takes in the shortest round trip of chunks that were too far apart to queue behind each other, over
-    /// several probe pauses. What that exceeds the base by is their own time on the link.
-    pub(super) fn note_lone_chunks(&mut self, shortest: Duration) {
+    /// the probe pauses `since` then. A queue or a longer route delays probes too, so what that exceeds all
+    /// their samples by is the chunks' own time on the link.
+    pub(super) fn note_lone_chunks(&mut self, since: Instant, shortest: Duration) {
         self.finish_sample();
-        let more = shortest.saturating_sub(self.base_rtt);
+        let recent = self.samples.iter().filter(|it| it.began >= since).map(|it| it.shortest);
+        let more = recent.max().map_or(Duration::ZERO, |it| shortest.saturating_sub(it));
         self.for_full_block += more;
         self.base_rtt += more;
         for sample in &mut self.samples {
