@@ -244,9 +244,9 @@ fn certificates_renew_themselves_but_only_a_token_takes_them_to_a_new_authority(
 fn no_two_parties_get_one_name() {
     let all = Machines::with_volume();
     let register = |name| format!("hosts register {name} --nqn nqn.2027-01.test:{name} --site a");
-    let issue = |name| format!("credential issue {name} --role admin --out {name}.pem");
+    let issue = |name| format!("credential issue {name} --role admin --out {name}-again.pem");
     all.admin(&register("db1")).succeeds();
-    all.admin(&issue("ann")).succeeds();
+    all.admin("credential issue ann --role admin --out ann.pem").succeeds();
     all.joining("unstarted", 5, "--site a --gateway").succeeds();
     // Deployments of earlier releases have no such record.
     fs::remove_file(all.scratch.path(&format!("{PKI}/witness.joined"))).unwrap();

@@ -73,9 +73,14 @@ fn a_lost_node_of_which_nothing_is_known_leaves_no_plain_copy_of_an_encrypted_gr
     lab.nodes.remove(&A0);
     lab.arbitrate(&[Site::B], Rule::Silence);
     lab.lose_catalog(LONG);
-    eventually(1, || lab.client.status().unwrap().encrypted_nodes.len());
-    lab.client.adopt_unlisted().unwrap();
-    eventually(true, || lab.group().warnings.concat().contains("on a-node-0 is encrypted"));
+    lab.await_roles();
+    assert_eq!(lab.client.adopt_unlisted().unwrap().groups, 1);
+    eventually(true, || {
+        lab.client.status().unwrap().groups[0]
+            .warnings
+            .concat()
+            .contains("on a-node-0 is encrypted")
+    });
     let nodes = lab.client.nodes().unwrap().nodes.into_iter();
     assert_eq!(Vec::from_iter(nodes.filter(|it| it.copies > 0).map(|it| it.id)), [A0, B0]);
 }
