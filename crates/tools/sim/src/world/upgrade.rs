@@ -12,7 +12,7 @@ use twinsite_protocol::node::{DurableState, NodeInput};
 use twinsite_protocol::types::ids::{NodeId, Peer, Site};
 use twinsite_protocol::types::store::Unencoded;
 use twinsite_protocol::types::version::Version;
-use twinsite_protocol::util::codec::Codec;
+use twinsite_protocol::util::codec;
 
 use super::{Happening, Input, Notice, World};
 use crate::agenda::{Time, ms};
@@ -115,11 +115,9 @@ impl World {
     pub(super) fn check_state(&self, node: NodeId, state: &Unencoded) {
         if self.in_force() < NEW {
             let encoded = state.encode();
-            assert_eq!(
-                Codec::of(&encoded.rest),
-                Codec::Compact,
-                "P12 a checkpoint is tagged too soon"
-            );
+            // A reader with a budget refuses names that are listed once, as one of version 20 does.
+            let read = codec::take_within::<DurableState>(&encoded.rest, usize::MAX - 1);
+            assert!(read.is_ok(), "P12 a checkpoint lists its names once too soon");
             let state = DurableState::decode(encoded).expect("a checkpoint can be decoded");
             self.check_readable(Peer::Node(node), &state);
         }
