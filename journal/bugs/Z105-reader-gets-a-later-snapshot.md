@@ -12,3 +12,7 @@ To demand the id only for a name that had been used before would have needed a f
 **Test.** `a_reader_over_tcp_never_moves_to_a_namesake_unnoticed`.
 
 **Cost.** Scripts that read snapshots over TCP need the id. Where the plain name is allowed, each opening syncs a small file, and an address whose reader was cut off needs the id for that name from then on.
+
+**What remains.** An independent review found these.
+- The id names the group's snapshot, and the volume is looked up by its present name. So a reader of `V@S~ID` that is disconnected while two volumes swap their names goes on in the other's image. A sound rule needs a stored fact, namely which snapshots are older than a volume's name, and an id for each image so that those can still be read. To refuse every renamed volume would also refuse all that were copied or restored.
+- With `anonymous_writes`, a reader by the plain name is forgotten when its connection is closed or reset on the way. One that began before the finalising is not on disk.

@@ -11,3 +11,8 @@
 **Test.** `a_grant_serves_one_machine_at_a_time`, `only_one_machine_writes_under_a_hosts_name`, and the ledger in `stale_hosts.rs` in the manager's tests.
 
 **Cost.** A machine whose host id changes needs `volume attach`. A volume's policy has 16 more bytes for each host that has been registered anew.
+
+**What remains.** An independent review found these.
+- True clones have the same host id too, and both write. Only their addresses differ, and so do those of one machine with two networks.
+- A path that was opened before the finalising names no machine. Until the host opens another, a second machine is taken for it.
+- A gateway that has missed the finalising opens no new path for a host whose machine the log knows.
