@@ -13,13 +13,14 @@ Nearly all such clients do read their replies, as libnbd and the project's own l
 | Presume less once the gateway has seen a deep queue | A host that sends slowly and never reads looks like one with a queue of one. |
 | Read it from TCP's window | A large receive buffer offers the same window, whether it is empty or holds 200 KB. |
 | Hashes of 32 bits | With 500,000 of them, one new write in 8,600 would be refused. |
-| **A hash of 64 bits for each write, for two minutes** | Chosen. It refuses only the same bytes at the same place, and its size follows the rate of writes. |
+| A hash of 64 bits for each write, and one flag for whether another writer has written within the span of 4,096 | Built first, and wrong. With random writes that span is the whole volume. An independent review had another host write one unused sector, and after a clean restart 2,000 of 2,000 rewrites failed. |
+| **The place and digest of each write, for two minutes** | Chosen. It refuses only the same bytes at a place that has been overwritten, and its size follows the rate of writes. It takes 24 bytes in place of 8. |
 
-These were reasoned, and only the last was built. Its cost on `peak` has not been measured.
+The others were only reasoned. Each write of another host searches every trace, of which there are up to 128. The cost on `peak` has not been measured.
 
 ## The rule
-A round that rests on no proof says so. The log then moves those writes into traces of 4,096 hashes, of which a volume keeps 128.
-A trace does not know which of its writes have been overwritten, since that would take their places too. It knows whether another writer has written between its first and last byte.
+A round that rests on no proof says so. The log then moves those writes into traces of 4,096, of which a volume keeps 128.
+A trace is sorted by place, and knows which of its writes another writer has overwritten.
 A trace goes two minutes later if its path is still writing, or as soon as a cookie proves that its replies were read. One that is in doubt stays as long as an outline would.
 
 ## Who may be a proxy

@@ -590,7 +590,7 @@ impl Fences {
         }
         for part in parts.unwrap_or(&[extent]) {
             self.resends.hosts.overwrite(*part, by);
-            self.resends.traces.overwrite((part.offset, part.end()), by);
+            self.resends.traces.overwrite(*part, by);
         }
         self.resends.keep_bounds_of_hosts(now);
         match (version < Version::TAGGED, self.is_shared()) {

@@ -187,6 +187,27 @@ fn a_write_that_has_left_only_a_trace_refuses_its_own_bytes_once_whichever_copy_
 }
 
 #[test]
+fn a_trace_refuses_only_the_writes_that_another_has_overwritten() {
+    let mut shard = Shard::new(Access::Shared);
+    let (grant, token) = shard.start(&local());
+    let trim = |shard: &mut Shard, token, sector: u64| {
+        let piece = Piece { offset: sector * SECTOR, content: Content::Zero(200 * SECTOR) }.into();
+        let write = Write { piece, ..shard.request(token, 0, 0) };
+        shard.commit(Entry::Write(write.into())).map(drop)
+    };
+    [1000, 1200].into_iter().for_each(|sector| trim(&mut shard, token, sector).unwrap());
+    (0..500).for_each(|it| shard.write(token, 2 * it, 1).unwrap());
+    shard.overwrite(2);
+    let step = RepliesStep::Presumed { up_to: shard.now(), has_resent: false, expired: Index(0) };
+    shard.change(FenceChange::Replies { token, step }).unwrap();
+    [5, 8, 1199].into_iter().for_each(|sector| shard.overwrite(sector));
+    let token = shard.reopen(grant);
+    let refused = (0..500).map(|it| 2 * it).filter(|it| shard.write(token, *it, 1).is_err());
+    assert_eq!(Vec::from_iter(refused), [2, 8]);
+    assert_eq!([1000, 1200].map(|sector| trim(&mut shard, token, sector)), [IN_DOUBT, Ok(())]);
+}
+
+#[test]
 fn a_long_trim_is_found_from_any_of_its_sectors() {
     let mut shard = Shard::new(Access::Shared);
     let trim = |shard: &mut Shard, token| {
