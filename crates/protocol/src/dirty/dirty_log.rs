@@ -363,6 +363,7 @@ impl DirtyLog {
             | Applied::RollCall(..)
             | Applied::Muster(_)
             | Applied::Inquiry(..)
+            | Applied::Aborted(_)
             | Applied::Rescrub(_) => {}
         }
     }

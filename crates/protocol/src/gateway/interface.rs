@@ -21,6 +21,7 @@ use crate::types::fence::{
 };
 use crate::types::ids::{VolumeId, newtype};
 use crate::types::outcome::{Failure, Outcome};
+use crate::types::position::{Era, Index};
 use crate::types::snapshot::Bitmaps;
 use crate::types::time::Instant;
 
@@ -160,8 +161,10 @@ impl HostRequest {
 
 /// A registered host's last paths by one socket, the newest first. Each has its token, and how many of its writes had
 /// been answered. A host that still has that socket has sent none of those again.
+///
+/// The last mark of the newest comes with them, for the commands that wait until the next path is open.
 #[derive(Clone, Debug, Default)]
-pub struct FormerPaths(pub(super) Vec<(FencingToken, u64)>);
+pub struct FormerPaths(pub(super) Vec<(FencingToken, u64)>, pub(super) Option<(Era, Index)>);
 
 /// A driver that cannot see what a host has read says that at least so many replies are unread.
 pub const UNREAD_PRESUMED: u64 = 8192;

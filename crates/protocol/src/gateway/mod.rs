@@ -250,8 +250,11 @@ impl Gateway {
                 Effect::Local(RouterOutput::Inquiry(path, since)) => {
                     self.hosts.inquire(now, path, since)
                 }
+                Effect::Local(RouterOutput::Aborted(path, at)) => {
+                    self.hosts.note_abort(now, path, at)
+                }
                 Effect::Local(RouterOutput::Lapse(group, shard)) => {
-                    self.hosts.note_lapse((group, shard))
+                    self.hosts.note_lapse(now, (group, shard))
                 }
                 Effect::Local(RouterOutput::TakeSeat(tag)) => self.hosts.hold(now, tag, Need::Seat),
             }

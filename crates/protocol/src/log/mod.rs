@@ -244,6 +244,8 @@ pub(crate) enum Applied {
     Muster(Vec<(GatewayId, VolumeId)>),
     /// These gateways are to be asked whether a registered host still has these paths. Its write is to be given the error.
     Inquiry(Vec<(GatewayId, Grant)>, Failure),
+    /// These gateways are to hear that the commands of the hosts with these paths have been aborted.
+    Aborted(Vec<(GatewayId, Grant)>),
 }
 
 impl Applied {
@@ -733,7 +735,10 @@ impl Log {
                 Ok(None) if update.change.is_reservation() => {
                     let calls =
                         self.roll_call(update.volume, Called::Aborted(self.tail.base.index));
-                    Some(Applied::RollCall(calls.collect(), None))
+                    Some(match self.version() >= Version::FACTS {
+                        true => Applied::Aborted(calls.collect()),
+                        false => Applied::RollCall(calls.collect(), None),
+                    })
                 }
                 verdict => verdict.map_or_else(refused, |it| it.map(Applied::Described)),
             },

@@ -700,6 +700,11 @@ impl DurableReplica {
                 self.roll_calls
                     .extend(calls.into_iter().map(|it| (it.0, GroupMessage::Inquiry(it.1, now))));
             }
+            Applied::Aborted(calls) => {
+                let now = self.log.committed().index;
+                self.roll_calls
+                    .extend(calls.into_iter().map(|it| (it.0, GroupMessage::Aborted(it.1, now))));
+            }
             Applied::Described(it) => {
                 self.verdicts.push((self.log.committed().index, Ok(Some(it))))
             }

@@ -181,6 +181,9 @@ pub enum GroupMessage {
 
     /// A member asks a gateway to tell the log that it has outlasted the loss of a site at this entry.
     Muster(VolumeId, Index),
+
+    /// A member tells a gateway that this entry has aborted the commands of the registered host with this path.
+    Aborted(Grant, Index),
 }
 
 impl GroupMessage {

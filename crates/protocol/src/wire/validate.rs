@@ -98,6 +98,7 @@ impl GroupMessage {
             | GroupMessage::RollCall(_)
             | GroupMessage::Muster(_, _)
             | GroupMessage::Inquiry(_, _)
+            | GroupMessage::Aborted(_, _)
             | GroupMessage::Active { .. }
             | GroupMessage::TailLimits(..)
             | GroupMessage::Withdraw
@@ -125,6 +126,7 @@ impl Validate for GroupMessage {
             | GroupMessage::RollCall(_)
             | GroupMessage::Muster(_, _)
             | GroupMessage::Inquiry(_, _)
+            | GroupMessage::Aborted(_, _)
             | GroupMessage::Answer(_, _)
             | GroupMessage::Snapshot(_, _, _)
             | GroupMessage::Withdraw

@@ -1,7 +1,8 @@
 //! Sees to it that a preemption with abort ends the commands that wait here, and not only those that have marks.
 //!
-//! The log refuses a mark from before an abort. A path gets a newer one only by asking, after something has put its
-//! mark in **doubt**. So a command that had arrived by then keeps the old mark, however long it waits.
+//! The log refuses a mark from before an abort. It tells the host's gateways of one before it gives them any newer mark,
+//! which puts the old one in **doubt**. So does a conflict, or a lapse in which that word may have been lost. A command
+//! that had arrived by then keeps the old mark, however long it waits.
 
 use std::collections::VecDeque;
 
@@ -9,6 +10,9 @@ use crate::gateway::Tag;
 use crate::mutants::{self, Mutant};
 use crate::types::position::Index;
 use crate::types::time::Instant;
+
+/// Beyond so many, the commands of the second oldest get the mark of the oldest.
+const DOUBTS_MAX: usize = 64;
 
 struct Doubt {
     at: Instant,
@@ -18,8 +22,7 @@ struct Doubt {
     is_refused: bool,
 }
 
-/// The oldest comes first. Each has a newer mark than the last, which takes a command, and goes when a later one is
-/// announced. So the host's queue bounds their number.
+/// The oldest comes first. Each goes when a later command is announced.
 #[derive(Default)]
 pub(super) struct Doubts(VecDeque<Doubt>);
 
@@ -27,8 +30,18 @@ impl Doubts {
     pub(super) fn raise(&mut self, at: Instant, mark: Index) {
         match self.0.back_mut().filter(|it| it.mark == mark && !it.is_refused) {
             _ if mutants::active(Mutant::RenewWaitingMark) => {}
-            Some(last) => last.at = at,
+            Some(last) => last.at = last.at.max(at),
             None => self.0.push_back(Doubt { at, mark, first: None, is_refused: false }),
+        }
+        if self.0.len() > DOUBTS_MAX {
+            self.0[0].at = self.0.remove(1).expect("there are many").at;
+        }
+    }
+
+    /// The same for a mark that is older than all the others.
+    pub(super) fn inherit(&mut self, at: Instant, mark: Index) {
+        if !mutants::active(Mutant::RenewWaitingMark) {
+            self.0.push_front(Doubt { at, mark, first: None, is_refused: false });
         }
     }
 

@@ -297,8 +297,9 @@ impl Connection {
             (Question::Seat, Some(it)) => it.take_verdict(now, shared, link, answer),
             (Question::Stamp, _) => self.stamps.take_answer(now, shared, link, answer),
             (Question::Mark, _) => {
+                let has_lapsed = self.reach(shared).served_since.is_none();
                 let host = self.host.as_mut().expect("only a registered host has marks");
-                host.take_answer(shared, (link, self.stamps.token()), answer)
+                host.take_answer(shared, (link, self.stamps.token()), answer, has_lapsed)
             }
             (Question::Backlog, _) => return self.backlog.take_answer(now, answer.err()),
             _ => unreachable!("the connection has not asked that"),

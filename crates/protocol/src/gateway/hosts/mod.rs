@@ -99,8 +99,10 @@ impl Hosts {
             HostEvent::ReadsSnapshotOf(volume) => self.update(now, id, |it, shared| {
                 shared.admission.open_image(it.link.address.volume, volume);
             }),
-            HostEvent::Follows(paths) => self.update(now, id, |it, _| {
-                it.host.as_mut().expect("only a registered host has paths").former = paths;
+            HostEvent::Follows(paths) => self.update(now, id, |it, shared| {
+                let token = it.token();
+                let host = it.host.as_mut().expect("only a registered host has paths");
+                host.follow(shared, token, paths);
             }),
             HostEvent::Announced { demand, checks } => {
                 if demand.writes && !self.connections[&id].has_written() {
@@ -395,7 +397,11 @@ impl Hosts {
         self.permits = permits;
     }
 
-    pub(super) fn note_lapse(&mut self, shard: (GroupId, ShardIndex)) {
+    pub(super) fn note_lapse(&mut self, now: Instant, shard: (GroupId, ShardIndex)) {
+        // Before that, no word of an abort renews the marks, so an old one may cost a later write an error.
+        if self.shared.in_force >= Version::FACTS {
+            self.shared.last_doubt = now;
+        }
         *self.shared.lapses.entry(shard).or_default() += 1;
         self.shared.may_have_lapsed_paths = true;
     }

@@ -103,10 +103,24 @@ impl Hosts {
         }
     }
 
+    /// The entry `at` has aborted the commands of the host whose newest path here is this one. If that has closed, nothing
+    /// says which of the volume's other paths are that host's. To the rest, an older mark costs a bounce at most.
+    pub(in crate::gateway) fn note_abort(&mut self, now: Instant, path: Grant, at: Index) {
+        self.shared.last_doubt = now;
+        let name = self.host_path(path).map(|it| self.connections[&it].token().host);
+        for id in self.shared.volumes.get(&path.volume).into_iter().flat_map(|it| &it.connections) {
+            let connection = &mut self.connections[id];
+            let FencingToken { era, host, .. } = connection.token();
+            if era == path.id.era && name.is_none_or(|it| it == host) {
+                connection.host.iter_mut().for_each(|it| it.note_abort(now, at));
+            }
+        }
+    }
+
     /// Tells the log that the client with this grant is still here, if it is.
     pub(in crate::gateway) fn answer_roll_call(&mut self, now: Instant, grant: Grant) {
         if let Some(id) = self.host_path(grant) {
-            // The log names only a host's newest path here, and an abort concerns them all.
+            // At version 20 it may be for an abort, which concerns all the host's paths here.
             let name = self.connections[&id].token().host;
             for other in &self.shared.volumes[&grant.volume].connections {
                 let other = &mut self.connections[other];

@@ -109,6 +109,22 @@ impl HostPath {
         self.is_stale = true;
     }
 
+    /// The log says that the entry `at` has aborted the host's commands. Each copy says so, and only the first counts.
+    pub(super) fn note_abort(&mut self, now: Instant, at: Index) {
+        if self.heard < at {
+            self.doubts.raise(now, self.heard);
+            self.hear(at);
+        }
+    }
+
+    /// The commands that have waited for this path to open have missed what has put the last one's mark in doubt since.
+    pub(super) fn follow(&mut self, shared: &Shared, token: FencingToken, former: FormerPaths) {
+        if let Some((_, mark)) = former.1.filter(|it| it.0 == token.era) {
+            self.doubts.inherit(shared.last_doubt, mark);
+        }
+        self.former = former;
+    }
+
     pub(super) fn note_conflict(&mut self, now: Instant, tag: Tag) {
         self.doubts.note_refused(tag);
         self.doubt_mark(now);
@@ -147,11 +163,15 @@ impl HostPath {
         shared: &mut Shared,
         (link, token): (Link, FencingToken),
         answer: Result<Outcome, Failure>,
+        has_lapsed: bool,
     ) -> Result<(), Failure> {
         (self.is_asking, self.is_stale) = (false, self.is_stale || answer.is_err());
         self.answers.end_report(answer.is_ok());
         let description = super::description(answer?);
         self.report_failures(shared, (link, token));
+        if has_lapsed {
+            self.doubts.raise(shared.last_doubt, self.heard);
+        }
         if description.era == token.era {
             self.hear(description.now);
         }
@@ -223,7 +243,8 @@ impl HostPath {
     /// This path and those that it has followed, but for those that have written nothing.
     pub(super) fn paths(&self, token: FencingToken) -> FormerPaths {
         let own = self.answers.has_begun().then_some((token, self.answered()));
-        FormerPaths(own.into_iter().chain(self.former.0.iter().copied()).take(PATHS_MAX).collect())
+        let paths = own.into_iter().chain(self.former.0.iter().copied()).take(PATHS_MAX);
+        FormerPaths(paths.collect(), Some((token.era, self.heard)))
     }
 
     /// A host sends no write again by another path while it still has this one, unless it has been told to.

@@ -62,6 +62,8 @@ pub(super) struct Shared {
     pub(super) may_have_lapsed_paths: bool,
     /// The grants for which a roll call is being answered.
     pub(super) roll_calls: BTreeSet<Grant>,
+    /// When the gateway last heard of an abort, or may have missed one in a lapse, on any volume.
+    pub(super) last_doubt: Instant,
     pub(super) in_force: Version,
     /// Whether requests are now neither begun nor answered. Their hosts will send them again.
     pub(super) is_stopping: bool,
@@ -80,6 +82,7 @@ impl Shared {
             lapses: Map::default(),
             may_have_lapsed_paths: false,
             roll_calls: BTreeSet::new(),
+            last_doubt: Instant::default(),
             volumes: Map::default(),
             admission,
             running: Running::default(),

@@ -193,6 +193,8 @@ pub enum RouterOutput {
     Muster(VolumeAddress, Index, bool),
     /// A member asks whether a registered host still has this path after this entry.
     Inquiry(Grant, Index),
+    /// This entry has aborted the commands of the registered host with this path.
+    Aborted(Grant, Index),
     /// The path to the shard has ended, or begun anew. See `shard/unbroken.rs`.
     Lapse(GroupId, ShardIndex),
 }
@@ -365,6 +367,9 @@ impl Router {
             GroupMessage::Repeat => shard.watch(now, &mut self.context, node),
             GroupMessage::Inquiry(path, since) => {
                 return self.context.news.push(RouterOutput::Inquiry(path, since));
+            }
+            GroupMessage::Aborted(path, at) => {
+                return self.context.news.push(RouterOutput::Aborted(path, at));
             }
             GroupMessage::Muster(volume, loss) => {
                 let address = VolumeAddress { group, shard: id.1, volume };

@@ -98,6 +98,7 @@ pub const ADDITIONS: &[Addition] = &[
     (Version::FACTS, "Entry", "EndMuster"),
     (Version::FACTS, "FenceChange", "Muster"),
     (Version::FACTS, "GroupMessage", "Muster"),
+    (Version::FACTS, "GroupMessage", "Aborted"),
     (Version::FACTS, "Failure", "Mustering"),
 ];
 

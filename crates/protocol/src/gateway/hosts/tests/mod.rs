@@ -122,6 +122,11 @@ impl Fixture {
                 calls.into_iter().for_each(|(_, path)| self.hosts.inquire(self.now, path, since));
                 Err(failure)
             }
+            Some(Applied::Aborted(calls)) => {
+                let at = self.log.committed().index;
+                calls.into_iter().for_each(|(_, path)| self.hosts.note_abort(self.now, path, at));
+                Ok(Outcome::Written)
+            }
             Some(Applied::RollCall(calls, failure)) => {
                 calls
                     .into_iter()

@@ -149,7 +149,7 @@ fn at_version_20_a_member_outlasts_the_loss_of_its_site_only_if_its_path_has_not
             fixture.connect(Identity::NewProcess { seat, is_inherited: false, role, profile });
         assert_eq!(fixture.write(member), DONE);
         if has_lapsed {
-            fixture.hosts.note_lapse((ADDRESS.group, ADDRESS.shard));
+            fixture.hosts.note_lapse(fixture.now, (ADDRESS.group, ADDRESS.shard));
         }
         fixture.apply(roll(1)).unwrap();
         let other = fixture.connect(Identity::Anonymous);

@@ -3,8 +3,8 @@
 use super::grants::{DONE, refused};
 use super::*;
 use crate::types::fence::ReservationChange::{self, *};
-use crate::types::fence::SLOW_MUSTER;
 use crate::types::fence::{Fenced, HostAttachment, PATIENCE, QUIET, ReservationKind, SiteRoll};
+use crate::types::fence::{Grant, GrantId, SLOW_MUSTER};
 
 const BOUNCED: Option<Result<(), Failure>> = Some(Err(Failure::Bounced));
 
@@ -153,7 +153,7 @@ fn a_path_that_has_lapsed_is_replaced_unless_a_write_lands_on_it() {
     let mut fixture = Fixture::new(Access::Shared);
     let [idle, used] = [(); 2].map(|()| fixture.open_path(1, Site::A));
     let client = fixture.connect(Identity::Anonymous);
-    fixture.hosts.note_lapse((ADDRESS.group, ADDRESS.shard));
+    fixture.hosts.note_lapse(fixture.now, (ADDRESS.group, ADDRESS.shard));
     let new = fixture.open_path(1, Site::A);
     assert_eq!(fixture.put(used), DONE);
     fixture.wait(QUIET);
@@ -278,6 +278,109 @@ fn an_abort_ends_a_registration_that_waits_on_an_older_path_at_the_same_gateway(
     fixture.reserve(other, Preempt { key: 2, victim: 1, kind, aborts: true });
     fixture.start_since(older, HostRequest::Reserve(Register { new_key: 1 }), arrived);
     assert_eq!(fixture.send_payload(older), refused(Fenced::Reserved));
+}
+
+/// A victim has two paths and a key, and a rival holds the reservation.
+fn before_an_abort() -> (Fixture, [ConnectionId; 3]) {
+    let mut fixture = Fixture::new(Access::Shared);
+    let [spare, busy, rival] = [1, 1, 2].map(|host| fixture.open_path(host, Site::A));
+    fixture.reserve(busy, Register { new_key: 1 });
+    fixture.reserve(rival, Register { new_key: 2 });
+    fixture.reserve(rival, Acquire { key: 2, kind: KIND });
+    assert_eq!(fixture.put(busy), DONE);
+    (fixture, [spare, busy, rival])
+}
+
+const KIND: ReservationKind = ReservationKind::WriteExclusiveRegistrantsOnly;
+const ABORT: ReservationChange = Preempt { key: 2, victim: 1, kind: KIND, aborts: true };
+
+#[test]
+fn an_abort_ends_the_commands_that_wait_for_a_mark_and_no_later_one() {
+    let (mut fixture, [spare, busy, rival]) = before_an_abort();
+    fixture.start(rival, HostRequest::Reserve(ABORT));
+    fixture.is_served = false;
+    let arrived = fixture.now;
+    fixture.start(busy, HostRequest::Reserve(Register { new_key: 1 }));
+    fixture.wait(TICK);
+    assert_eq!(fixture.send_payload(rival), DONE);
+    fixture.is_served = true;
+    fixture.wait(TICK);
+    assert_eq!(fixture.send_payload(busy), refused(Fenced::Reserved));
+    fixture.reserve(spare, Register { new_key: 1 });
+    fixture.start_since(busy, write_of(SECTOR), arrived);
+    assert_eq!([fixture.send_payload(busy), fixture.put(busy)], [refused(Fenced::Reserved), DONE]);
+}
+
+#[test]
+fn an_abort_ends_the_writes_that_wait_for_a_path_to_open_and_no_later_one() {
+    for is_call_lost in [false, true] {
+        let (mut fixture, [spare, busy, rival]) = before_an_abort();
+        let (paths, arrived) = (fixture.hosts.paths_of(busy), fixture.now);
+        fixture.tell(busy, HostEvent::Gone { answered: false });
+        fixture.wait(TICK);
+        fixture.reserve(rival, ABORT);
+        fixture.reserve(spare, Register { new_key: 1 });
+        if is_call_lost {
+            fixture.hosts = Hosts::new(1, Site::A, Default::default());
+            fixture.hosts.set_version(Version::NEWEST);
+            fixture.hosts.note_lapse(fixture.now, (ADDRESS.group, ADDRESS.shard));
+        }
+        let (path, later) = (fixture.open_path(1, Site::A), fixture.now);
+        fixture.tell(path, HostEvent::Follows(paths));
+        let answers = [arrived, later].map(|since| {
+            fixture.start_since(path, write_of(SECTOR), since);
+            fixture.send_payload(path)
+        });
+        assert_eq!(answers, [refused(Fenced::Reserved), DONE], "{is_call_lost}");
+    }
+}
+
+#[test]
+fn a_command_that_follows_an_abort_gets_no_conflict_from_a_second_word_of_it_or_a_roll_call() {
+    let (mut fixture, [_, busy, rival]) = before_an_abort();
+    let token = fixture.hosts.paths_of(busy).0[0].0;
+    let path = Grant { volume: VOLUME, id: GrantId { era: token.era, number: token.path() } };
+    fixture.reserve(rival, ABORT);
+    let (at, arrived) = (fixture.log.committed().index, fixture.now);
+    fixture.wait(TICK);
+    fixture.hosts.note_abort(fixture.now, path, at);
+    fixture.hosts.answer_roll_call(fixture.now, path);
+    for request in [HostRequest::Reserve(Register { new_key: 1 }), write_of(SECTOR)] {
+        fixture.start_since(busy, request, arrived);
+        assert_eq!(fixture.send_payload(busy), DONE);
+    }
+}
+
+#[test]
+fn a_command_that_has_waited_through_a_lapse_gets_no_mark_from_after_an_abort() {
+    let (mut fixture, [_, busy, rival]) = before_an_abort();
+    fixture.start(rival, HostRequest::Reserve(ABORT));
+    let (tag, request) = fixture.socket(rival).fetched.take().unwrap();
+    fixture.tell(rival, HostEvent::Sent(tag, request, Duration::ZERO));
+    let arrived = fixture.now;
+    fixture.wait(TICK);
+    // The word of the abort goes to a gateway that has no paths.
+    let hosts = std::mem::replace(&mut fixture.hosts, Hosts::new(1, Site::A, Default::default()));
+    fixture.judge(fixture.sent[&tag].clone()).unwrap();
+    fixture.hosts = hosts;
+    fixture.hosts.note_lapse(fixture.now, (ADDRESS.group, ADDRESS.shard));
+    fixture.start_since(busy, HostRequest::Reserve(Register { new_key: 1 }), arrived);
+    assert_eq!(fixture.send_payload(busy), refused(Fenced::Reserved));
+}
+
+/// A host's first path by a socket follows none, so there is no older mark to give to what has waited for it.
+#[test]
+#[should_panic(expected = "the aborted write has landed")]
+fn known_issue_a_write_that_waits_for_a_first_path_outlives_an_abort() {
+    let (mut fixture, [spare, _, rival]) = before_an_abort();
+    let arrived = fixture.now;
+    fixture.wait(TICK);
+    fixture.reserve(rival, ABORT);
+    fixture.reserve(spare, Register { new_key: 1 });
+    let path = fixture.open_path(1, Site::A);
+    fixture.tell(path, HostEvent::Follows(Default::default()));
+    fixture.start_since(path, write_of(SECTOR), arrived);
+    assert_ne!(fixture.send_payload(path), DONE, "the aborted write has landed");
 }
 
 #[test]
