@@ -5,6 +5,9 @@
 pub enum ConnectionError {
     #[error("the client went away")]
     Gone,
+    /// Anything on the way can cause that, so the client may be about to reconnect.
+    #[error("the TCP connection was reset")]
+    Reset,
     #[error("the client stalled in the handshake")]
     HandshakeTimeout,
     #[error("the client does not speak fixed newstyle NBD (its flags are {0:#x})")]

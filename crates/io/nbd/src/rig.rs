@@ -45,6 +45,9 @@ pub trait Backend {
     /// Called if a connection that has gone was answered.
     fn closed(&self, _: &Self::Volume) {}
 
+    /// Called for each connection that has gone.
+    fn ended(&self, _: &Result<(), ConnectionError>) {}
+
     fn permit(&self, _: &Self::Volume, _: RequestInfo) -> impl Future<Output = Self::Permit>;
 
     fn is_overdue(&self, _: &Self::Volume, _: RequestInfo) -> bool {
@@ -342,6 +345,7 @@ impl<'a, B: Backend> crate::Backend for Calls<'a, B> {
         if is_answered {
             self.backend.closed(&open.volume);
         }
+        self.backend.ended(&ending);
         open.checks.waiting.take();
         self.open.retain(|other| !Rc::ptr_eq(other, &open));
         self.last_ending = Some(ending);

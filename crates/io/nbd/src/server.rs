@@ -126,7 +126,9 @@ pub async fn accept<E: Exports + 'static>(
 
 pub(crate) fn log_ending(client: &str, ending: &Result<(), ConnectionError>) {
     match ending {
-        Ok(()) | Err(ConnectionError::Gone) => tracing::debug!(%client, "an NBD client left"),
+        Ok(()) | Err(ConnectionError::Gone | ConnectionError::Reset) => {
+            tracing::debug!(%client, "an NBD client left")
+        }
         Err(error) => tracing::warn!(%client, %error, "closed an NBD connection"),
     }
 }

@@ -68,6 +68,11 @@ impl ClientSocket {
         self.failed.get()
     }
 
+    /// Whether it is a TCP connection that has ended other than by an orderly close.
+    pub(super) fn was_reset(&self) -> bool {
+        self.is_tcp() && (self.has_failed() || self.state().contains(PollFlags::ERR))
+    }
+
     pub(super) fn note_newer_connection(&self) {
         self.followed_at.set(Some(Instant::now()));
     }

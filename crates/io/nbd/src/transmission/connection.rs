@@ -172,6 +172,10 @@ impl<V> Connection<V> {
         let is_answered = (ending.is_ok() || has_closed_in_order)
             && !(socket.has_failed() || socket.has_unacknowledged())
             && !self.outbox.has_last_write_failed();
+        let ending = match ending {
+            Err(ConnectionError::Gone) if socket.was_reset() => Err(ConnectionError::Reset),
+            ending => ending,
+        };
         sockets.remove(&self.session.name, socket);
         self.stream.shut_down(ending.is_ok());
         log_ending(&self.address, &ending);

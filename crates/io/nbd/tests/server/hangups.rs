@@ -15,7 +15,7 @@ use twinsite_nbd::rig::{Backend, ClientProbe, Reply, serve};
 use twinsite_nbd::wire::command::*;
 use twinsite_nbd::wire::{chunk, magic};
 use twinsite_nbd::{
-    Answer, Caller, Chunk, Command, Export, Limits, Listener, Refusal, RequestInfo,
+    Answer, Caller, Chunk, Command, ConnectionError, Export, Limits, Listener, Refusal, RequestInfo,
 };
 
 use crate::client::{SIZE, header, settle};
@@ -31,6 +31,8 @@ struct Recorder {
     /// Each open connection has a clone.
     handle: Rc<()>,
     was_closed: Cell<bool>,
+    /// Whether the last connection to end has counted as closed by its client.
+    has_left: Cell<Option<bool>>,
     has_given_permit: Cell<bool>,
     holds_reads: Cell<bool>,
     fences_late_writes: Cell<bool>,
@@ -60,6 +62,10 @@ impl Backend for Recorder {
 
     fn closed(&self, _: &Rc<()>) {
         self.was_closed.set(true);
+    }
+
+    fn ended(&self, ending: &Result<(), ConnectionError>) {
+        self.has_left.set(Some(matches!(ending, Ok(()) | Err(ConnectionError::Gone))));
     }
 
     fn is_overdue(&self, _: &Rc<()>, _: RequestInfo) -> bool {
@@ -191,6 +197,24 @@ async fn flood(stream: &TcpStream) {
     stream.writable().await.unwrap();
     while let Ok(sent) = stream.try_write(&writes[at..]) {
         at = (at + sent) % writes.len();
+    }
+}
+
+#[test]
+fn a_reset_does_not_show_that_the_client_has_left() {
+    for is_reset in [false, true] {
+        with_server(async |recorder, address| {
+            let client = connect(address).await;
+            recorder.next_probe().await;
+            if is_reset {
+                client.set_zero_linger().unwrap();
+            }
+            drop(client);
+            while recorder.has_left.get().is_none() {
+                settle().await;
+            }
+            assert_eq!(recorder.has_left.get(), Some(!is_reset));
+        });
     }
 }
 
