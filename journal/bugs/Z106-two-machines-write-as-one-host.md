@@ -8,11 +8,13 @@
 
 **Fix.** The host's record names the machine that has the grant, by its NQN and host id. A volume's policy has the oldest registration that may still connect, and a new one ends the open paths. `hosts register` waits for the logs.
 
-**Test.** `a_grant_serves_one_machine_at_a_time`, `only_one_machine_writes_under_a_hosts_name`, and the ledger in `stale_hosts.rs` in the manager's tests.
+At first a host that stayed connected through the finalising named no machine, so a second one wrote beside it and then shut it out, as an independent review found. Gateways now replace such paths between writes, as they do those that have lapsed. To end them in the log would have failed writes in flight, and every path at a gateway that had missed the finalising.
+
+**Test.** `a_grant_serves_one_machine_at_a_time`, `a_path_that_names_no_machine_is_replaced_between_writes_once_version_21_is_in_force`, `only_one_machine_writes_under_a_hosts_name`, and the ledger in `stale_hosts.rs` in the manager's tests.
 
 **Cost.** A machine whose host id changes needs `volume attach`. A volume's policy has 16 more bytes for each host that has been registered anew.
 
 **What remains.** An independent review found these.
 - True clones have the same host id too, and both write. Only their addresses differ, and so do those of one machine with two networks.
-- A path that was opened before the finalising names no machine. Until the host opens another, a second machine is taken for it.
+- The first machine to open a path after the finalising is taken for the host. That can be a second one, if the host is away or no path of its ever pauses in its writes.
 - A gateway that has missed the finalising opens no new path for a host whose machine the log knows.

@@ -227,7 +227,8 @@ pub enum HostEffect {
     Check(CheckId, Proof),
     /// Nothing waits for that check any more.
     DropCheck(CheckId),
-    /// This path of a registered host has lapsed, so it no longer shows that the host has outlasted a split. Open another.
+    /// This path of a registered host has lapsed, so it no longer shows that the host has outlasted a split. Or it is
+    /// older than version 21, and has not named its machine. Open another.
     /// It is said at each tick until the path has gone.
     Lapsed,
     /// Say how many of the replies so far the host may not have read. If nothing shows that, say nothing.

@@ -153,7 +153,8 @@ impl Connection {
     /// A host may leave a path idle for months, and then need it to outlast the loss of its own site. One that is
     /// writing is left alone, since a write that lands ends the lapse.
     pub(super) fn report_lapse(&mut self, shared: &mut Shared) {
-        if self.host.is_some() && self.reach(shared).served_since.is_none() {
+        let Some(host) = &self.host else { return };
+        if host.is_outdated(shared.in_force) || self.reach(shared).served_since.is_none() {
             shared.may_have_lapsed_paths = true;
             shared.effects.extend((self.writes == 0).then_some((self.link.id, HostEffect::Lapsed)));
         }

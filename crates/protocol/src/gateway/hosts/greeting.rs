@@ -58,6 +58,8 @@ pub(super) struct Greeting {
     joined: Option<Index>,
     /// For a claim, an entry after which its caller was still there.
     date: Option<GrantId>,
+    /// Whether a registered host's path was asked for under version 20, and so without its machine.
+    is_nameless: bool,
     pub(super) patience: Patience,
     pub(super) attempt: Attempt,
     pub(super) fallback: Fallback,
@@ -91,6 +93,7 @@ impl Greeting {
             identity,
             joined: None,
             date: None,
+            is_nameless: false,
             patience: Patience::default(),
             attempt: Attempt::Idle,
             fallback: if needs_log { Fallback::Denied } else { Fallback::Unasked },
@@ -138,6 +141,7 @@ impl Greeting {
     /// What to ask the shard. If there is a grant, this must be its turn.
     pub(super) fn question(&mut self, now: Instant, shared: &mut Shared) -> (Call, Command) {
         self.attempt = Attempt::Asking;
+        self.is_nameless = shared.in_force < Version::FACTS;
         let applicant = self.applicant.clone();
         let command = match self.identity {
             // It is answered only once no destination can write any more.
@@ -244,13 +248,16 @@ impl Greeting {
     ) -> Accepted {
         let (grant, Description { size, stamp, era, now }) =
             (self.grant_after(description), description);
-        let Greeting { link, applicant, identity, joined, fallback, .. } = self;
+        let Greeting { link, applicant, identity, joined, fallback, is_nameless, .. } = self;
         *shared.newest_stamp(link) = stamp;
         let voucher = if let Fallback::Used(it) = fallback { it } else { None };
         let is_told_grant = !matches!(identity, Identity::Anonymous | Identity::Host { .. });
         let accepted = Accepted { size, grant: is_told_grant.then_some(grant) };
         let (token, grantee) = if let Identity::Host { attached, host_id, keep_alive } = identity {
-            connection.host = Some(Box::new(HostPath::new(attached, host_id, keep_alive, now)));
+            let mut path = HostPath::new(attached, host_id, keep_alive, now);
+            path.is_nameless = is_nameless;
+            shared.may_have_lapsed_paths |= path.is_outdated(shared.in_force);
+            connection.host = Some(Box::new(path));
             let authority = Authority::Host { path: now, mark: now };
             let token = FencingToken { authority, ..applicant.token(grant.id, now, stamp) };
             (token, Some(Grantee::returned(applicant, None, false)))

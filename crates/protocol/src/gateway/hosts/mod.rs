@@ -408,6 +408,7 @@ impl Hosts {
 
     /// A shard may have shown a newer version than the manager has told the driver of.
     pub(super) fn set_version(&mut self, in_force: Version) {
+        self.shared.may_have_lapsed_paths |= in_force > self.shared.in_force;
         self.shared.in_force = self.shared.in_force.max(in_force);
     }
 

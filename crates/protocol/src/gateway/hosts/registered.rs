@@ -41,6 +41,8 @@ const PROMPT_KEEP_ALIVE_MAX: Duration = Duration::from_secs(2);
 pub(super) struct HostPath {
     pub(super) attached: HostAttachment,
     pub(super) host_id: [u8; 16],
+    /// Whether it was opened under version 20, so that the log has not heard which machine it is from.
+    pub(super) is_nameless: bool,
     /// Whether a keep-alive comes soon enough for a write to wait for it.
     pub(super) answers_checks: bool,
     /// The newest committed index that an answer on this path has named. So it is of the path's own era.
@@ -80,6 +82,7 @@ impl HostPath {
         HostPath {
             attached,
             host_id,
+            is_nameless: false,
             answers_checks: !keep_alive.is_zero() && keep_alive <= KEEP_ALIVE_MAX,
             heard: opened,
             is_stale,
@@ -94,6 +97,11 @@ impl HostPath {
             inquiry,
             next_word: (!keep_alive.is_zero()).then(Instant::default),
         }
+    }
+
+    /// Until a new path has named its machine, the log would take any other for the host.
+    pub(super) fn is_outdated(&self, in_force: Version) -> bool {
+        self.is_nameless && in_force >= Version::FACTS
     }
 
     pub(super) fn hear(&mut self, committed: Index) {

@@ -252,7 +252,9 @@ impl Fences {
         if attached.lifts.is_some() || !has_facts {
             serials.1 = serials.1.max(attached.serial);
         }
-        if let Some(machine) = attached.machine.filter(|_| has_facts)
+        // A gateway may hear of version 21 before the log does, and names each path's machine only once.
+        if let Some(machine) = attached.machine
+            && (has_facts || machines.is_present(gateway, machine))
             && machines.note(gateway, machine, attached.registration, !paths.is_empty())
         {
             *oldest_path = now.index;

@@ -29,15 +29,17 @@ enum HostId {
     Untried(GatewayId),
     Steady,
     MayChange,
+    /// It has had paths under version 20, with any ids, and has since shown its id only at this gateway.
+    Upgraded(GatewayId),
 }
 
 impl Machines {
-    fn is_present(&self, gateway: GatewayId, machine: Machine) -> bool {
+    pub(super) fn is_present(&self, gateway: GatewayId, machine: Machine) -> bool {
         self.present.is_none_or(|(present, id)| {
             let may_change = match id {
                 HostId::Untried(first) => first != gateway,
                 HostId::Steady => false,
-                HostId::MayChange => true,
+                HostId::MayChange | HostId::Upgraded(_) => true,
             };
             machine.id == present.id || may_change && machine.address == present.address
         })
@@ -69,11 +71,15 @@ impl Machines {
         let is_present = self.is_present(gateway, machine);
         match &mut self.present {
             Some((present, id)) if is_present => match *id {
-                HostId::Untried(_) if machine.id != present.id => *id = HostId::MayChange,
-                HostId::Untried(first) if first != gateway => *id = HostId::Steady,
+                HostId::Untried(_) | HostId::Upgraded(_) if machine.id != present.id => {
+                    *id = HostId::MayChange
+                }
+                HostId::Untried(first) | HostId::Upgraded(first) if first != gateway => {
+                    *id = HostId::Steady
+                }
                 _ => {}
             },
-            None if has_older_paths => self.present = Some((machine, HostId::MayChange)),
+            None if has_older_paths => self.present = Some((machine, HostId::Upgraded(gateway))),
             present => {
                 let replaced = present.replace((machine, HostId::Untried(gateway)));
                 self.former.retain(|it| *it != machine.id);

@@ -161,6 +161,26 @@ fn a_path_that_has_lapsed_is_replaced_unless_a_write_lands_on_it() {
     assert_eq!(lapsed, [true, false, false, false]);
 }
 
+#[test]
+fn a_path_that_names_no_machine_is_replaced_between_writes_once_version_21_is_in_force() {
+    let mut fixture = Fixture::of_version(Version::TAGGED, Access::Auto);
+    let [idle, busy] = [(); 2].map(|()| fixture.open_path(1, Site::A));
+    fixture.wait(QUIET);
+    assert!(!fixture.socket(idle).has_lapsed);
+
+    fixture.start_write(busy);
+    let (tag, request) = fixture.socket(busy).fetched.take().unwrap();
+    fixture.tell(busy, HostEvent::Sent(tag, request, Duration::ZERO));
+    fixture.hosts.set_version(Version::FACTS);
+    let new = fixture.open_path(1, Site::A);
+    fixture.wait(QUIET);
+    assert_eq!([idle, busy, new].map(|it| fixture.socket(it).has_lapsed), [true, false, false]);
+
+    assert_eq!(fixture.deliver(tag), DONE);
+    fixture.wait(QUIET);
+    assert_eq!([busy, new].map(|it| fixture.socket(it).has_lapsed), [true, false]);
+}
+
 /// A write lands, and then fails or loses its path. Returns the answers to the same bytes after a rival's write.
 fn rewrite_after_a_rival(has_failed: bool, is_closed: bool) -> Vec<Option<Result<(), Failure>>> {
     let mut fixture = Fixture::new(Access::Shared);

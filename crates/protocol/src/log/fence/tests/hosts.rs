@@ -390,3 +390,46 @@ fn a_repeat_is_refused_however_many_answers_are_unread_and_whichever_copy_judges
         );
     }
 }
+
+/// A host has written under version 20.
+fn upgraded_host() -> (Shard, Attached) {
+    let mut shard = Shard::of_version(Version::TAGGED, Access::Auto);
+    let one = Attached::now(&shard, "one");
+    let HostAttachment { site, serial, era, .. } = one.attached;
+    Attached { attached: HostAttachment::new(site, serial, era), ..one }.write(&mut shard).unwrap();
+    (shard, one)
+}
+
+#[test]
+fn a_machine_that_is_named_before_the_log_has_reached_version_21_keeps_its_grant() {
+    let (mut shard, one) = upgraded_host();
+    one.write(&mut shard).unwrap();
+    shard.commit(Entry::Version(Version::FACTS)).unwrap();
+    assert_eq!(one.shown_by(machine(2, 2), 0).write(&mut shard), refused(Fenced::Bound));
+    assert_eq!(one.write(&mut shard), Ok(()));
+}
+
+#[test]
+fn an_upgraded_host_is_known_by_its_id_once_two_gateways_have_seen_the_same() {
+    for (id_at_the_second, verdict) in [(1, refused(Fenced::Bound)), (2, Ok(()))] {
+        let (mut shard, one) = upgraded_host();
+        shard.commit(Entry::Version(Version::FACTS)).unwrap();
+        for (gateway, id) in [(1, 1), (1, 1), (2, id_at_the_second)] {
+            shard.gateway = GatewayId(gateway);
+            one.shown_by(machine(id, 1), 0).write(&mut shard).unwrap();
+        }
+        assert_eq!(one.shown_by(machine(3, 1), 0).write(&mut shard), verdict);
+    }
+}
+
+#[test]
+#[should_panic = "the clone has written"]
+fn known_issue_a_clone_with_the_same_host_id_writes_beside_its_original() {
+    let mut shard = Shard::new(Access::Auto);
+    let one = Attached::now(&shard, "one");
+    let original = one.connect(&mut shard).unwrap();
+    original.write(&mut shard).unwrap();
+    let cloned = one.shown_by(machine(1, 2), 0).write(&mut shard);
+    original.write(&mut shard).unwrap();
+    assert!(cloned.is_err(), "the clone has written");
+}
