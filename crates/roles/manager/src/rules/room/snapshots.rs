@@ -145,24 +145,38 @@ impl<'a> Offer<'a> {
     }
 }
 
-/// A block is freed once every snapshot that has it has gone. So behind one that stays, no more is freed
-/// than was written after it and has been replaced since. A snapshot that has nothing of that stays too.
+/// A block is freed once every snapshot that has it has gone, unless a rollback has given it back to its volume.
+/// So no more is freed than was written after the last that stays, and has been replaced since. A snapshot that
+/// has nothing of that stays too.
 fn runs(oldest_first: &[Holding]) -> Vec<Run> {
     let (mut runs, mut orders, mut freeable, mut has_any_stayed) =
         (Vec::new(), Vec::new(), 0_u64, false);
-    for &Holding { order, may_go, held, replaced, .. } in oldest_first {
+    let mut sure = u64::MAX;
+    for (at, &Holding { order, may_go, held, replaced, .. }) in oldest_first.iter().enumerate() {
+        if !may_go {
+            sure = sure_to_free(oldest_first.split_at(at + 1));
+        }
         let unknown = if has_any_stayed { 0 } else { u64::MAX };
         freeable = freeable.saturating_add(replaced.unwrap_or(unknown));
-        let freed = if has_any_stayed { held.min(freeable) } else { held };
-        if !may_go || freeable.max(freed) == 0 {
+        let freed = held.min(freeable).min(sure);
+        if !may_go || freeable == 0 {
             (orders, freeable, has_any_stayed) = (Vec::new(), 0, true);
             continue;
         }
         orders.push(order);
-        freeable = freeable.saturating_sub(freed);
+        (freeable, sure) = (freeable.saturating_sub(freed), sure.saturating_sub(freed));
         runs.extend((freed > 0).then(|| (std::mem::take(&mut orders), freed)));
     }
     runs
+}
+
+/// A bound on what those after the `earlier` ones free, if a later one stays too. The blocks that were replaced
+/// among them may be those of the earlier ones, while their own were replaced only after the later one.
+fn sure_to_free((earlier, later): (&[Holding], &[Holding])) -> u64 {
+    let Some(end) = later.iter().position(|it| !it.may_go) else { return u64::MAX };
+    let held = |some: &[Holding]| sum(some.iter().map(|it| it.held));
+    let inherited = sum(earlier.iter().filter_map(|it| it.replaced)).saturating_sub(held(earlier));
+    held(&later[..end]).saturating_sub(inherited)
 }
 
 pub(crate) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = String> {
@@ -215,6 +229,14 @@ fn only_snapshots_whose_deletion_frees_space_are_offered() {
         [(vec![2, 3], 8)]
     );
     assert_eq!(offered(&[(true, 0, Some(8)), locked, (true, 8, Some(0))]), []);
+    // A rollback has given the volume the blocks again that the kept snapshot had replaced.
+    let rolled_back = [(true, 0, Some(1)), (true, 64, Some(1)), locked];
+    assert_eq!(offered(&rolled_back), [(vec![0, 1], 2)]);
+    // The first that stays has the blocks that they hold, and the last has their own.
+    let between =
+        |held| [locked, (true, 0, Some(64)), (true, held, Some(0)), (false, 128 - held, Some(0))];
+    assert_eq!(offered(&between(64)), []);
+    assert_eq!(offered(&between(72)), [(vec![1, 2], 8)]);
     let at_version_20 = [(true, 0, None), (true, 8, None), (false, 0, None), (true, 8, None)];
     assert_eq!(offered(&at_version_20), [(vec![0, 1], 8)]);
 }
