@@ -14,3 +14,4 @@ The manager also withholds the group's layout from a node until that run has sai
 **Cost.** A node that has restarted gets its orders one report later. An encrypted group cannot be made plain again in place.
 
 **What remains.** The fact is in the catalog, and not in the nodes' layouts. If the catalog is lost with no backup, and a node also returns empty and without its key, that node is refilled.
+An independent review found that a node which returns on its old, plain folder is refilled too. It still has a layout, and its source does not know that the group is encrypted. That is a known issue.

@@ -30,13 +30,6 @@ impl Name {
         let id = self.0.strip_prefix(prefix).and_then(|it| it.strip_prefix('-'));
         id.is_some_and(|id| id.len() == digits && id.bytes().all(|it| it.is_ascii_hexdigit()))
     }
-
-    /// Whether it is what `volume copy` or `backup restore` calls a volume until that is whole.
-    pub fn is_like_a_drafts(&self) -> bool {
-        let rest = self.0.strip_prefix("copying-").or_else(|| self.0.strip_prefix("restoring-"));
-        let hash = rest.and_then(|it| it.split('-').next());
-        hash.is_some_and(|it| [8, 16].contains(&it.len()) && u64::from_str_radix(it, 16).is_ok())
-    }
 }
 
 impl TryFrom<String> for Name {

@@ -48,23 +48,15 @@ impl Draft<'_> {
         feed: impl FnOnce(&mut Filler) -> Result<()>,
     ) -> Result<Filled> {
         // While it is shared, this process does not become its holder.
-        let (&Draft { name, group, size_bytes, .. }, access) = (self, Access::Shared);
-        let create = |draft| {
-            let (name, group) = (name.clone(), group.clone());
-            client.create_volume(&CreateVolume { name, group, size_bytes, access, draft })
-        };
-        match exists {
-            true => client.set_volume(name, &SetVolume { access })?,
-            false => create(true).or_else(|error| match error {
-                // A manager of the last release knows a draft only by its name.
-                Error::Refused { message, .. }
-                    if message.contains("draft") && message.contains("field") =>
-                {
-                    create(false)
-                }
-                other => Err(other),
-            })?,
-        };
+        let (name, access) = (self.name, Access::Shared);
+        if exists {
+            self.set_access(client, access)?;
+        } else if let Err(error) = self.create(client, access, true) {
+            if !knows_no_drafts(&error) {
+                return Err(error.into());
+            }
+            self.create(client, access, false)?;
+        }
         let export = gateway.open_shared(name.as_str(), "restore")?;
         let (mut target, mut digest) =
             (Target { export, is_resumed: exists, written_bytes: 0 }, Digest::default());
@@ -76,8 +68,26 @@ impl Draft<'_> {
         };
         relay(gather, |batch| target.write(batch))?;
         // The manager names it only if no promotion follows this.
-        client.set_volume(name, &SetVolume { access: self.access })?;
+        self.set_access(client, self.access)?;
         Ok(Filled { written_bytes: target.written_bytes, digest })
+    }
+
+    fn create(&self, client: &Client, access: Access, draft: bool) -> Result<VolumeView, Error> {
+        let (name, group, size_bytes) = (self.name.clone(), self.group.clone(), self.size_bytes);
+        client.create_volume(&CreateVolume { name, group, size_bytes, access, draft })
+    }
+
+    /// This also tells a catalog that has adopted the volume, or has been upgraded, that it is a draft.
+    fn set_access(&self, client: &Client, access: Access) -> Result<()> {
+        if client.set_volume(self.name, &SetVolume { access })?.draft {
+            return Ok(());
+        }
+        match self.create(client, access, true) {
+            Err(error) if !knows_no_drafts(&error) && !says(&error, "already exists") => {
+                Err(error.into())
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn publish(&self, client: &Client, name: &Name) -> Result<VolumeView> {
@@ -91,6 +101,15 @@ impl Draft<'_> {
         (client.set_volume(name, &SetVolume { access: self.access }))
             .with_context(|| format!("volume {name} is still shared; see `twinsite volume set`"))
     }
+}
+
+/// A manager of the last release knows a draft only by its name.
+fn knows_no_drafts(error: &Error) -> bool {
+    says(error, "draft") && says(error, "field")
+}
+
+fn says(error: &Error, words: &str) -> bool {
+    matches!(error, Error::Refused { message, .. } if message.contains(words))
 }
 
 pub(crate) struct Filler<'a> {

@@ -409,6 +409,8 @@ fn list(volumes: &[VolumeView]) -> String {
                 "given up"
             } else if volume.pending {
                 "change pending"
+            } else if volume.draft {
+                "unfinished"
             } else {
                 "ready"
             }

@@ -1,10 +1,12 @@
 //! The catalog's records of volumes that a copy or a restore is filling.
 //!
-//! A **draft** is in no snapshot and no registered host's list. It becomes whole when it is renamed.
+//! A **draft** is in no snapshot and no registered host's list. It becomes whole when it gets any other
+//! name, since hosts then use it as they do any volume.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use twinsite_api::Name;
 use twinsite_protocol::types::ids::VolumeId;
 use twinsite_protocol::types::version::Version;
 
@@ -27,7 +29,21 @@ impl Snapshot {
 impl Volume {
     /// Whether a copy or a restore is filling it. At version 20 only its name says so.
     pub(crate) fn is_draft(&self, in_force: Version) -> bool {
-        self.draft.is_some() || in_force < Version::FACTS && self.name.is_like_a_drafts()
+        self.draft.is_some() || in_force < Version::FACTS && is_draft_name(&self.name)
+    }
+
+    /// Whether it may be a draft that was adopted, or begun at version 20. One that has ever been renamed is
+    /// not, so that nobody can take a volume out of its snapshots.
+    pub(crate) fn may_be_unrecorded_draft(&self) -> bool {
+        is_draft_name(&self.name) && self.fence.presence.named.is_none()
+    }
+
+    /// To be called before it is undeleted as `name`. A draft that gets its own name back can be resumed.
+    pub(crate) fn make_whole_unless_resumable(&mut self, group: &Group, name: &Name) {
+        if !(is_draft_name(name) && self.deleted.as_ref().is_some_and(|it| it.former_name == *name))
+        {
+            self.make_whole(group);
+        }
     }
 
     /// Ends its time as a draft, if it is one. No snapshot that the group has now has it.
@@ -52,4 +68,27 @@ impl Group {
         }
         images
     }
+}
+
+/// Whether it has just the form that `volume copy` or `backup restore` gives a volume until that is whole.
+fn is_draft_name(name: &Name) -> bool {
+    let is_hash = |it: &str, len| it.len() == len && it.bytes().all(|it| it.is_ascii_hexdigit());
+    match Vec::from_iter(name.as_str().split('-'))[..] {
+        ["copying" | "restoring", task] => is_hash(task, 16),
+        ["restoring", task, volume, number, point] => {
+            is_hash(task, 8)
+                && is_hash(volume, 16)
+                && number.parse::<u64>().is_ok()
+                && is_hash(point, 16)
+        }
+        _ => false,
+    }
+}
+
+#[test]
+fn only_the_names_that_a_copy_or_a_restore_makes_are_taken_for_a_drafts() {
+    let is_draft = |it: &str| is_draft_name(&it.replace('#', "0123456789abcdef").parse().unwrap());
+    assert_eq!(["copying-#", "restoring-#", "restoring-0123abcd-#-12-#"].map(is_draft), [true; 3]);
+    let others = ["copying-20310131", "restoring-20310131-db", "copying-#-db"];
+    assert_eq!(others.map(is_draft), [false; 3]);
 }

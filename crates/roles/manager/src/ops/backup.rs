@@ -594,12 +594,14 @@ fn add_attachments_of_gateways(state: &State, directories: &Recollections, saved
 /// The backup may be all that knows of a fence, if the copies that committed it are lost.
 fn add_fences_of(group: &mut Group, saved: &Group) {
     let saved: HashMap<_, _> = saved.volumes.iter().map(|it| (it.spec.id, &it.fence)).collect();
+    let before = group.clone();
     for volume in &mut group.volumes {
         let Some(saved) = saved.get(&volume.spec.id) else { continue };
         volume.fence.merge(saved);
         follow_revocations(&mut volume.hosts, &volume.fence.revoked);
         if volume.deleted.is_none() && volume.is_not_called(&volume.name) {
             volume.name = unlisted::volume_name(volume.spec.id);
+            volume.make_whole(&before);
         }
     }
 }

@@ -117,6 +117,7 @@ pub(crate) async fn undelete(
             })?;
             names::require_unused(state, [&planned].into_iter())?;
             Inheritance::of(state).pass_to(group.id, volume);
+            volume.make_whole_unless_resumable(group, &planned);
             volume.rename(planned.clone(), state.versions.in_force.get());
             Ok(())
         })

@@ -16,6 +16,9 @@ use crate::rules::{names, restores, revisions};
 use crate::state::{REPORT_TTL, State};
 
 pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
+    if is_unrecorded_draft(&manager.state(), &request) {
+        return record_draft(manager, request).await;
+    }
     let CreateVolume { name, group, size_bytes, access, draft } = request;
     let (volume, owner) = (name.clone(), group.clone());
     let plan = move |state: &State| {
@@ -43,6 +46,35 @@ pub(crate) async fn create(manager: Manager, request: CreateVolume) -> Result<Vo
         format!("volume {name} created with {}", words::size(size_bytes)),
     )
     .await?;
+    inspect::volume(&manager.state(), &name)
+}
+
+/// Whether a copy or a restore asks for the volume that it has begun, which the catalog has as any other.
+fn is_unrecorded_draft(state: &State, request: &CreateVolume) -> bool {
+    request.draft
+        && state.versions.in_force.get() >= Version::FACTS
+        && state.wanted.volume(&request.name).is_ok_and(|(group, it)| {
+            (&group.name, it.spec.size) == (&request.group, request.size_bytes)
+                && it.draft.is_none()
+                && it.may_be_unrecorded_draft()
+        })
+}
+
+async fn record_draft(manager: Manager, request: CreateVolume) -> Result<VolumeView, Error> {
+    let name = request.name.clone();
+    let plan = move |state: &State| {
+        let CreateVolume { name, group, access, .. } = &request;
+        let promotions = state.promotions(state.wanted.volume(name)?.0.id);
+        revise(state, name, |volume, _| {
+            if !is_unrecorded_draft(state, &request) {
+                return Err(Error::VolumeExists { volume: name.clone(), group: group.clone() });
+            }
+            volume.draft = Some(Draft { promotions });
+            volume.set_access(*access, promotions);
+            Ok(())
+        })
+    };
+    change(&manager, &name, plan, format!("volume {name} is being filled again")).await?;
     inspect::volume(&manager.state(), &name)
 }
 

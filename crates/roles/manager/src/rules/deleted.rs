@@ -48,6 +48,7 @@ pub(super) fn list_survivors(state: &State, group: &Group) -> Option<Group> {
     for volume in next.volumes.iter_mut().filter(|it| has_survived(it)) {
         (volume.name, volume.deleted) = (unlisted::volume_name(volume.spec.id), None);
         volume.name_is_given_up = true;
+        volume.make_whole(group);
     }
     Some(next)
 }

@@ -57,6 +57,7 @@ pub(crate) fn follow(state: &State, group: &Group) -> Option<Group> {
                 && policy.presence > volume.fence.presence
             {
                 (volume.name, volume.deleted) = (unlisted::volume_name(volume.spec.id), None);
+                volume.make_whole(group);
             }
             deleted::follow(state, group, volume, policy.presence);
             let Volume { fence, fence_pending, hosts, detaching, former_names, .. } = volume;

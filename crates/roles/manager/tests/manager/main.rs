@@ -4,6 +4,7 @@ mod access;
 mod catalog;
 mod commands;
 mod deployment;
+mod drafts;
 mod encryption;
 mod failures;
 mod fences;
