@@ -292,7 +292,7 @@ impl Fences {
             FenceChange::Issue { .. }
             | FenceChange::Join { .. }
             | FenceChange::Reopen { .. }
-            | FenceChange::Show { .. } => self.table().roll.enrol(MemberId::Gateway(gateway), None),
+            | FenceChange::Show { .. } => self.table().roll.note_opening(now.index, gateway),
             _ => {}
         }
         verdict

@@ -44,7 +44,8 @@ struct Member {
     has_company: bool,
     /// At each site, its grants from before this entry are out, unless a seat lists them.
     out_before: [Index; 2],
-    /// The host's paths that were open on a serving gateway during the wait.
+    /// The host's paths that were open on a serving gateway during the wait. A silent gateway has the first
+    /// that was opened through it after the last loss.
     open_paths: Vec<Index>,
     /// Whether one of those may stay quiet for longer than the usual wait.
     is_slow: bool,
@@ -117,6 +118,18 @@ impl Roll {
             is_slow: false,
             newest_path: None,
         });
+    }
+
+    /// A grant has opened the volume through `gateway`, which must be called at the next loss.
+    pub(super) fn note_opening(&mut self, now: Index, gateway: GatewayId) {
+        let id = MemberId::Gateway(gateway);
+        self.enrol(id, None);
+        if let Some(member) = self.get_mut(id)
+            && member.attendance == Attendance::Silent
+            && member.open_paths.is_empty()
+        {
+            member.open_paths.push(now);
+        }
     }
 
     pub(super) fn note_loss(&mut self, now: Index, site: Site) {
@@ -233,13 +246,19 @@ impl Roll {
     }
 
     /// Takes those off the roll that are silent and have company. They have missed what all others have.
+    /// A gateway that has had an opening since is enrolled anew, as if that had come only now.
     pub(super) fn strike_off(&mut self) -> Vec<MemberId> {
         let is_out = |it: &mut Member| it.attendance == Attendance::Silent && it.has_company;
-        let out = Vec::from_iter(self.members.extract_if(.., is_out).map(|it| it.id));
+        let out = Vec::from_iter(self.members.extract_if(.., is_out));
         if !out.is_empty() {
             self.out_before = self.lost;
         }
-        out
+        for member in &out {
+            if matches!(member.id, MemberId::Gateway(_)) && !member.open_paths.is_empty() {
+                self.enrol(member.id, None);
+            }
+        }
+        out.into_iter().map(|it| it.id).collect()
     }
 
     /// No loss so far counts against anybody.

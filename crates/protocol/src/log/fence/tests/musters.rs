@@ -208,3 +208,67 @@ fn an_upgrade_keeps_the_verdicts_of_version_20_and_adds_none() {
         }],
     );
 }
+
+/// Site b loses only its node. Both gateways answer, which counts only if they are on the roll.
+fn lose_node_at_b(shard: &mut Shard) {
+    let loss = shard.lose(Site::B);
+    [AT_A, AT_B].into_iter().for_each(|it| shard.answer(it, loss, true));
+    shard.end_muster();
+}
+
+#[test]
+fn a_member_that_opens_after_an_old_loss_is_called_at_the_next() {
+    let mut shard = Shard::shared_by_two_sites();
+    shard.lose(Site::B);
+    let [mut writer, reader] = [AT_A, AT_B].map(|it| Process::start(&mut shard, it));
+    writer.write(&mut shard, None).unwrap();
+    let mut cut = shard.clone();
+    lose_node_at_b(&mut shard);
+    assert_eq!(at_b(reader).write(&mut shard, None), Ok(()));
+    cut.split(true);
+    assert_eq!(at_b(reader).write(&mut cut, None), CUT_OFF);
+}
+
+#[test]
+fn an_opening_keeps_a_silent_gateway_on_the_roll_but_clears_none_of_its_losers() {
+    for has_seats in [true, false] {
+        let (mut shard, [mut winner, mut loser]) = cluster(has_seats);
+        shard.split(false);
+        let mut newcomer = at_b(Process::start(&mut shard, AT_B));
+        winner.write(&mut shard, None).unwrap();
+        lose_node_at_b(&mut shard);
+        assert_eq!(newcomer.write(&mut shard, None), Ok(()));
+        assert_eq!(loser.write(&mut shard, None), CUT_OFF);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the loser writes")]
+fn known_issue_a_loser_writes_a_volume_that_the_winner_has_opened_since() {
+    let (mut shard, [_, mut loser]) = cluster(true);
+    shard.split(false);
+    Process::start(&mut shard, AT_A);
+    assert_eq!(loser.write(&mut shard, None), CUT_OFF, "the loser writes");
+}
+
+#[test]
+#[should_panic(expected = "the member is fenced")]
+fn known_issue_a_nodes_death_fences_a_resumed_member_that_has_not_written() {
+    let (mut shard, [_, mut member]) = cluster(false);
+    shard.split(true);
+    shard.follow(FencePolicy { resumed_all: 1, ..shard.policy() });
+    lose_node_at_b(&mut shard);
+    assert_eq!(member.write(&mut shard, None), Ok(()), "the member is fenced");
+}
+
+#[test]
+#[should_panic(expected = "the member is fenced")]
+fn known_issue_a_nodes_death_fences_a_member_that_has_not_written_since_the_upgrade() {
+    let newest = VERSION.replace(Version::TAGGED);
+    let (mut shard, [mut other, mut member]) = cluster(false);
+    VERSION.set(newest);
+    shard.commit(Entry::Version(Version::FACTS)).unwrap();
+    other.write(&mut shard, None).unwrap();
+    lose_node_at_b(&mut shard);
+    assert_eq!(member.write(&mut shard, None), Ok(()), "the member is fenced");
+}
