@@ -31,7 +31,15 @@ The simulator's `members` runs six kinds of member through four faults, at every
 - A loser needs a restart or `volume resume` even if the winner has written nothing.
 - Each write to a shared volume looks its gateway up in a short list.
 
+## The simulator checks less than before
+An independent review read the change, and found these checks looser. They have not been tightened again.
+- P10's checker used to accept `CutOff` only for a seat, after a rival's write. It now accepts it for any grant with company, and also for a split of the other site if the grant may inherit a seat. The new rule needs most of that. But any loss of the site at any time excuses the refusal, with no test of the path. So the checker misses a member that is fenced although it kept its path, now also if it has a plain name.
+- Ordinary clients are always anonymous in clean, benign and demanding scripted weather, where half had grants. Those runs no longer check the stalls and errors of such grants.
+- `close_outdated` closes every ordinary process whose site was ever lost, even one that kept its path.
+- The histories in `brief_splits.rs` run only at version 20. `members` takes their place at 21, but with one fault in a fresh deployment.
+
 ## What remains
+- A node's death can [fence a member whose gateway is off the roll](bugs/R107-writer-without-a-seat.md). A loser [can still escape](bugs/R106-loser-escapes-its-verdict.md) in two ways, and a winner [can be fenced](bugs/G105-winner-fenced-by-its-migration.md) by a migration without the hook.
 - Each shard has its own muster. A cut that ends within the moment between two shards' calls, about 1 s after it began, can leave a member in at one and out at the other. No cluster takes a member for dead so soon.
 - An NVMe host whose keep-alive timeout is longer than the cut, where that is longer than about 4 s, keeps its path as far as any gateway can tell.
 - The counts of lapses stay for as long as a build runs at version 20, whose logs need them.

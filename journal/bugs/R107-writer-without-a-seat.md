@@ -12,4 +12,8 @@
 
 **Test.** `a_writer_without_a_seat_stays_out_until_the_whole_volume_is_resumed` on real processes, and the seatless half of each test in `log/fence/tests/musters.rs`.
 
-**Cost.** A process that opened the volume before version 21, and has not written since, is not called. It stays out if its site is lost and another goes on.
+**Cost.** The fix brought a regression, which an independent review found. A gateway that is off the roll is not called, so a node's death fences its members although they have kept their path.
+- One way is mended. A gateway that joined the roll after an old loss was struck off by another's first write, with its newer grants. It is now enrolled anew, as `a_member_that_opens_after_an_old_loss_is_called_at_the_next` checks. That does not help if nobody writes or claims the volume between the two losses.
+- Three stay open, for a gateway through which nothing has opened or written the volume since `upgrade finalize`, `volume set --access shared` or `volume resume V`. The first and the last have `known_issue_` tests.
+
+To mend them all, the nodes would call every gateway that watches the shard, and an answer would enrol it. The roll would then have to store what an unlisted gateway had missed before that loss.
