@@ -376,3 +376,18 @@ fn a_plugged_disk_goes_to_the_latest_run_and_an_older_one_cannot_take_it_back() 
     DISKS[..2].iter().for_each(|it| old.plug(it));
     assert_eq!((new.writes(), old.writes()), (vec![true; 2], vec![false; 2]));
 }
+
+#[test]
+fn an_older_run_cannot_take_a_disk_back_on_the_strength_of_one_that_the_latest_lacks() {
+    let lab = lab_with_disks();
+    let [a, _] = at_both_sites(&lab, &DISKS[..2]);
+    let [_, b] = at_both_sites(&lab, &DISKS[..1]);
+    let mut old = a.start();
+    assert_eq!(old.writes(), [true; 2]);
+    let mut new = b.start();
+    assert_eq!((old.writes(), new.writes()), (vec![false, true], vec![true]));
+
+    disconnect(old.disks.remove(0));
+    old.plug(DISKS[0]);
+    assert_eq!((new.writes(), old.writes()), (vec![true], vec![true, false]));
+}

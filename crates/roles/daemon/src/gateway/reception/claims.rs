@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tokio::task::{JoinSet, spawn_local};
-use twinsite_nbd::{Caller, Origin, Process, Refusal};
+use twinsite_nbd::{Caller, Origin, Refusal};
 use twinsite_protocol::gateway::Identity;
 use twinsite_protocol::types::fence::{
     ClaimKind, ClaimTerms, Fenced, Grant, GuestId, Memory, Role, RunId,
@@ -16,7 +16,7 @@ use super::Reception;
 use super::departures::end_paths;
 use super::handshake::{refusal, seat_of};
 use crate::gateway::backend::Target;
-use crate::gateway::records::Guest;
+use crate::gateway::records::{Guest, Key};
 
 /// How often a guest's disks are claimed while another start keeps taking some.
 const ROUNDS_MAX: u32 = 8;
@@ -28,11 +28,17 @@ pub(super) struct Wanted {
     pub(super) names: Vec<String>,
     memory: Memory,
     follows: Option<RunId>,
+    /// The run that the memory comes from had this disk without a claim, so no log can judge its restore.
+    is_unlisted: bool,
 }
 
 impl Wanted {
     fn claim(&self, terms: ClaimTerms) -> Identity {
-        let terms = ClaimTerms { memory: self.memory, follows: self.follows, ..terms };
+        let kind = match terms.kind {
+            ClaimKind::Restore { .. } if self.is_unlisted => ClaimKind::Unattended,
+            kind => kind,
+        };
+        let terms = ClaimTerms { kind, memory: self.memory, follows: self.follows, ..terms };
         Identity::Claim { seat: self.seat.clone(), terms, is_remote: false }
     }
 
@@ -63,8 +69,8 @@ impl Reception {
             for seat in &mut seats {
                 // A run that has no id may have had a shareable disk without any place in its log.
                 let is_shareable = |it: &Guest| it.shareable.contains(&seat.names[0]);
-                let may_be_unlisted =
-                    follows.is_none() && is_handover && guests.iter().any(is_shareable);
+                let may_be_unlisted = follows.is_none() && guests.iter().any(is_shareable);
+                seat.is_unlisted = may_be_unlisted && grant_for(seat).is_none();
                 let unnamed = if may_be_unlisted { Memory::Unmarked } else { Memory::Plugged };
                 (seat.memory, seat.follows) =
                     (grant_for(seat).map_or(unnamed, Memory::Of), follows);
@@ -74,17 +80,21 @@ impl Reception {
     }
 
     /// Whether the logs still list this run of a guest: on the claimed disks that it has, or else on those that
-    /// it has had. Only such a run could be migrated.
+    /// it has had, and on the one that it opens again. A run from before version 21 has only the first to show.
     pub(super) async fn is_latest_run(
         &self,
         guest: &Guest,
-        process: Process,
+        (process, opened): &Key,
         host: Option<&str>,
     ) -> bool {
-        let records = self.records().of(process).into_iter();
+        let records = self.records().of(*process).into_iter();
         let claimed = records.filter(|it| it.1.role == Role::Claimed).map(|it| (it.0, it.1.grant));
         let claims = Some(BTreeMap::from_iter(claimed)).filter(|it| !it.is_empty());
-        let claims = claims.unwrap_or_else(|| guest.claims.clone());
+        let mut claims = claims.unwrap_or_else(|| guest.claims.clone());
+        if claims.is_empty() && guest.run.is_none() {
+            return false;
+        }
+        claims.extend(guest.claims.get(opened).map(|it| (opened.clone(), *it)));
         let names = claims.keys().map(|it| (it, guest.seat_on(it)));
         let Ok(mut seats) = self.resolve_all(names, host).await else { return false };
         for seat in &mut seats {
@@ -108,6 +118,7 @@ impl Reception {
                 names: Vec::new(),
                 memory: Memory::Unmarked,
                 follows: None,
+                is_unlisted: false,
             };
             seats.entry((name.volume, seat)).or_insert(new).names.push(text.clone());
         }

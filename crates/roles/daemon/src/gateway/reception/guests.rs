@@ -121,7 +121,7 @@ impl Reception {
         let rereads = role == Role::Plain
             && spawn_blocking(move || Emulator::reads_early(process)).await.unwrap_or_default();
         let is_reader = disk == Some(Disk::Unclaimed);
-        let plug = if is_reader { Plug::default() } else { self.plug_of(process, host).await };
+        let plug = if is_reader { Plug::default() } else { self.plug_of(key, host).await };
         let profile = Profile { guest, is_reader, rereads, plug };
         Ok(Some(Identity::NewProcess {
             seat: self.seat_for(key, name),
@@ -132,11 +132,11 @@ impl Reception {
     }
 
     /// A guest whose start may still fail has no run yet.
-    async fn plug_of(&self, process: Process, host: Option<&str>) -> Plug {
-        let guest = self.records().guests().of(process).next().cloned();
+    async fn plug_of(&self, key: &Key, host: Option<&str>) -> Plug {
+        let guest = self.records().guests().of(key.0).next().cloned();
         match guest.filter(|it| !it.awaits_claims && self.in_force.get() >= Version::FACTS) {
             Some(guest) => {
-                Plug { run: guest.run, is_latest: self.is_latest_run(&guest, process, host).await }
+                Plug { run: guest.run, is_latest: self.is_latest_run(&guest, key, host).await }
             }
             None => Plug::default(),
         }
