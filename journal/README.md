@@ -241,6 +241,7 @@ The entries also keep the words of their day. [words](words.md) maps those to th
 - [a-manual-by-task](a-manual-by-task.md): what the manual says, what it leaves to the developers' pages, and how both are checked. *Holds.*
 - [a-quicker-suite](a-quicker-suite.md): where the suite's time went, and the scripts that could not fail. *Holds.*
 - [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): five such tests were all right, and what a search for more found. *A record.*
+- [the-fixes-of-version-21-under-test](the-fixes-of-version-21-under-test.md): what independent tests and reviews found, and the speed beside `342a106d`. *A record.*
 - [audit-results](audit-results.md): every run of the audit and of the promise check. *A record.*
 - [checks-of-0.5](checks-of-0.5.md): the package, an upgrade under real guests, old releases' data and the heavy tests, with the two bugs that they found. *A record.*
 - [promises-results](promises-results.md): runs of the simulator, and stalls, up to 0.3. *A record.*

@@ -391,3 +391,17 @@ fn an_older_run_cannot_take_a_disk_back_on_the_strength_of_one_that_the_latest_l
     old.plug(DISKS[0]);
     assert_eq!((new.writes(), old.writes()), (vec![true], vec![true, false]));
 }
+
+#[test]
+#[should_panic(expected = "the latest run is to have the disk")]
+fn known_issue_an_older_run_that_began_with_no_volume_keeps_a_plugged_disk() {
+    let lab = lab_with_disks();
+    let [a, b] = at_both_sites(&lab, &[]);
+    let mut old = a.start();
+    old.plug("w");
+    assert_eq!(old.writes(), [true]);
+    let mut new = b.start();
+    new.plug("w");
+    let writes = (old.writes(), new.writes());
+    assert_eq!(writes, (vec![false], vec![true]), "the latest run is to have the disk");
+}
