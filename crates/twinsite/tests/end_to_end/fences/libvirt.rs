@@ -385,7 +385,8 @@ fn an_older_run_cannot_take_a_disk_back_on_the_strength_of_one_that_the_latest_l
     let mut old = a.start();
     assert_eq!(old.writes(), [true; 2]);
     let mut new = b.start();
-    assert_eq!((old.writes(), new.writes()), (vec![false, true], vec![true]));
+    // A refused write of the old run would keep it out by itself.
+    assert_eq!(new.writes(), [true]);
 
     disconnect(old.disks.remove(0));
     old.plug(DISKS[0]);
