@@ -48,3 +48,13 @@ A review of the changed tests found these. They are yet to be made as strict aga
 | | p99, ms | 2.93, 2.36, 2.24 | 2.52, 2.31, 2.64 |
 
 The ranges of the rates overlap, so only the lower CPU time is established.
+
+The fixes alone were measured by the second command without its floor, with `323ae314` in turn with `059b765c`.
+
+| Measure | `059b765c` | `323ae314` |
+|---|---|---|
+| CPU µs a write | 111.8, 95.6, 95.3 | 96.2, 96.4, 95.2 |
+| p99, ms | 9,941, 5.94, 5.82 | 11.98, 7.27, 5.53 |
+| p99.9, ms | 11,014, 8.34, 10.3 | 62.9, 21.5, 13.2 |
+
+The very first run fell behind its rate, for a cause that is not known. The fixes cost no CPU time that can be measured. They may have lengthened the tail, which three runs cannot settle.

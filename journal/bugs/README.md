@@ -479,6 +479,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [invented-group-blocks-commands](new-invented-group-blocks-commands.md): A group that one node invents could stall the manager, and still blocks some commands.
 
 ## The tests and the simulator
+- [T9](T9-a-lock-whose-commit-is-lost.md): A locked group is hidden if a crash has lost the commit of its lock.
 - [T2](T2-quadratic-fake-nodes.md): The test that imports twelve thousand groups failed now and then on a busy machine.
 - [T3](T3-faults-of-the-simulator.md): Five seeds failed through faults of the simulator, and any change could bring one like them into CI.
 - [T4](T4-console-forgets-what-was-typed.md): After quick typing, a reload of the console brought back an earlier search.

@@ -101,6 +101,10 @@ manager = '127.0.0.1:1'
                 running.address = address.into();
                 return Ok(running);
             }
+            // A gateway that has stopped cleanly leaves its next run sockets that listen already.
+            if line.contains("took over the sockets") {
+                return Ok(running);
+            }
             said.push(line);
         }
         assert_eq!(running.child.wait().unwrap().code(), Some(1), "{said:?}");

@@ -45,6 +45,7 @@ impl Log {
             shards: self.snapshots.shards().collect(),
             created_after: self.snapshots.created_after(self.volumes.keys().copied()),
             volume_locks: self.volume_locks().collect(),
+            kept_until: None,
         }
     }
 }

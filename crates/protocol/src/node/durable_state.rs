@@ -35,6 +35,7 @@ use crate::types::snapshot::SnapshotOrder;
 use crate::types::status::Exposure;
 use crate::types::store::{Change, EncodedState, ImageId, Part, Unencoded};
 use crate::types::summed::Summed;
+use crate::types::time::WallTime;
 use crate::types::version::Version;
 use crate::util::codec;
 use crate::util::prefetch::{prefetch, prefetch_start};
@@ -433,6 +434,14 @@ pub(super) struct DurableReplica {
 }
 
 impl DurableReplica {
+    /// The end of the last lock that keeps this copy from being deleted.
+    pub(super) fn kept_until(&self) -> Option<WallTime> {
+        let locks = self.log.volumes().keys().filter_map(|it| self.log.lock_of_volume(*it));
+        // The shard that keeps a locked volume cannot serve it without the others.
+        let in_any_shard = self.layout.snapshots.locks.values().copied();
+        locks.chain(in_any_shard.filter(|_| !self.layout.volumes.is_empty())).max()
+    }
+
     fn new(node: NodeId, layout: &Layout) -> Option<DurableReplica> {
         let is_founder = !layout.founded && layout.founders().any(|it| it.node == node);
         Some(DurableReplica {

@@ -564,11 +564,7 @@ impl Node {
         {
             return Err(OrderRefused::GroupNotEmpty(*live));
         }
-        let locks = durable.log.volumes().keys().filter_map(|it| durable.log.lock_of_volume(*it));
-        // The shard that keeps a locked volume cannot serve it without the others.
-        let in_any_shard = durable.layout.snapshots.locks.values().copied();
-        let locks = locks.chain(in_any_shard.filter(|_| !durable.layout.volumes.is_empty()));
-        if !self.shared.calendar.has_ended(locks.max()) {
+        if !self.shared.calendar.has_ended(durable.kept_until()) {
             return Err(OrderRefused::GroupLocked);
         }
         self.with(now, group, Replica::dissolve);

@@ -113,6 +113,9 @@ pub struct SnapshotContents {
     pub created_after: BTreeMap<VolumeId, SnapshotOrder>,
     /// Until when each volume is in a locked snapshot.
     pub volume_locks: BTreeMap<VolumeId, WallTime>,
+    /// Until when the copy refuses to delete its group. That counts a lock whose commit a crash has lost.
+    #[serde(default, with = "since_21", skip_serializing_if = "since_21::is_unused")]
+    pub kept_until: Option<WallTime>,
 }
 
 /// What the manager wants of a group's snapshots. One that it does not mention stays.

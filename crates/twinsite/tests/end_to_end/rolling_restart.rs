@@ -143,7 +143,7 @@ fn a_host_that_connects_between_two_runs_of_a_gateway_is_served_and_a_crash_leav
     let lab = Lab::with_volume("1MiB");
     let data = lab.fill("a", "v", 0, 4 * KIB);
     let log = || std::fs::read_to_string(lab.path("lab/logs/a-gateway-0.log")).unwrap();
-    eventually("the gateway knows the version", || log().contains("version 20 is in force"));
+    eventually("the gateway knows the version", || log().contains("version 21 is in force"));
     let host = Host::start(&lab, Way::Process, "a", "v");
 
     lab.control("stop a-gateway-0").succeeds();

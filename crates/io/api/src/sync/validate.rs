@@ -96,7 +96,7 @@ pub fn validate_copy(status: &ReplicaStatus) -> Validity {
     let LayoutSettings { placements, vacating, verify, .. } = settings;
     placement.validate().and(config.validate())?;
     at_most(status.locks.len(), SNAPSHOTS_MAX + volumes.len())?;
-    let SnapshotContents { shards, created_after, volume_locks } = &status.contents;
+    let SnapshotContents { shards, created_after, volume_locks, kept_until: _ } = &status.contents;
     at_most(shards.len(), SNAPSHOTS_MAX)?;
     shards.iter().try_for_each(|(_, shards)| at_most(shards.len(), SHARDS_MAX.into()))?;
     at_most(created_after.len().max(volume_locks.len()), volumes.len())?;

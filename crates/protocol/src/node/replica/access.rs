@@ -13,8 +13,10 @@ use crate::types::config::{Config, ExposedShard};
 use crate::types::fence::FenceChange;
 use crate::types::ids::{GatewayId, Peer, ShardIndex, Site};
 use crate::types::layout::{Placement, Reads, WhenStale};
+use crate::types::snapshot::SnapshotContents;
 use crate::types::status::{ReplicaState, ReplicaStatus, ScrubStatus, Wait};
 use crate::types::time::Instant;
+use crate::types::version::Version;
 use crate::util::tables::SmallVec;
 use crate::wire::message::{
     Absence, CutOffIn, MemberState, Preference, QuorumState, Request, Route,
@@ -279,7 +281,10 @@ impl Replica {
             is_rolling_back: durable.log.is_rolling_back(),
             date: self.view.as_ref().and_then(|view| view.date()),
             locks: durable.log.reported_locks(),
-            contents: durable.log.reported_contents(shared.in_force),
+            contents: SnapshotContents {
+                kept_until: durable.kept_until().filter(|_| shared.in_force >= Version::FACTS),
+                ..durable.log.reported_contents(shared.in_force)
+            },
         };
         version_19::status(shared.in_force, status)
     }

@@ -348,8 +348,9 @@ impl Reports {
     pub(crate) fn has_live_volume(&self, group: GroupId, deleted: &[VolumeId]) -> bool {
         let now = crate::clock::wall_time();
         let keeps_any = |copy: &ReplicaStatus| {
+            let locks = copy.volumes.iter().map(|it| copy.lock_of_volume(it.0));
             copy.state != ReplicaState::Out
-                && copy.volumes.iter().any(|it| copy.lock_of_volume(it.0) > Some(now))
+                && locks.chain([copy.contents.kept_until]).any(|it| it > Some(now))
         };
         let mut held = self.serving_copies(group).flat_map(|copy| &copy.volumes);
         held.any(|(volume, _)| !deleted.contains(volume))
