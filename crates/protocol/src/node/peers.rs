@@ -219,10 +219,19 @@ impl PeerReplica {
         self.disk() == Some(DiskSpeed::TooSlow) || shared.connections.verdict(self.id()).holds_out
     }
 
+    fn is_too_slow(&self, shared: &Shared) -> bool {
+        shared.connections.verdict(self.id()).has_failed || self.disk() == Some(DiskSpeed::TooSlow)
+    }
+
+    /// Whether nothing is wrong with the peer, except that it cannot reach some member.
+    fn is_only_blocked(&self, shared: &Shared, config: &Config) -> bool {
+        let state = self.member_state(config);
+        matches!(state, Some(MemberState::Member { readiness: Readiness::Blocked, .. }))
+            && !self.is_too_slow(shared)
+    }
+
     fn is_suspect(&mut self, cx: &mut Cx, config: &Config) -> bool {
-        if cx.shared.connections.verdict(self.id()).has_failed
-            || self.disk() == Some(DiskSpeed::TooSlow)
-        {
+        if self.is_too_slow(cx.shared) {
             return true;
         }
         let grace = match self.member_state(config) {
@@ -434,6 +443,18 @@ impl PeerReplicas {
             suspects.extend(self.unreachable(cx, config));
             suspects.sort();
             suspects.dedup();
+        }
+        suspects
+    }
+
+    /// The suspects that a view would have to omit. If this copy cannot reach a member, the others are
+    /// probably blocked by the same one. They stay so until they omit it, so they must not count against
+    /// each other, whichever was suspected first.
+    pub(super) fn suspects_to_omit(&mut self, cx: &mut Cx, config: &Config) -> SmallVec<NodeId> {
+        let mut suspects = self.suspects(cx, config);
+        if suspects.len() > 1 && !self.unreachable(cx, config).is_empty() {
+            let is_only_blocked = |peer: &PeerReplica| peer.is_only_blocked(cx.shared, config);
+            suspects.retain(|node| !self.get(*node).is_some_and(is_only_blocked));
         }
         suspects
     }

@@ -287,3 +287,39 @@ fn brief_omissions_do_not_part_the_lanes_of_a_disk() {
     assert_eq!(cluster.newest_config(), whole);
     assert_eq!(cluster.serving_nodes(), NODES);
 }
+
+/// A starved member has asked for more time, and is given it even after it has died. The other three may
+/// by then have been blocked for so long that they suspect each other.
+#[test]
+fn a_member_that_dies_after_asking_for_patience_is_omitted() {
+    for (at, dead) in NODES.into_iter().enumerate() {
+        for wait in [0, 250, 330, 340, 400, 500] {
+            let mut cluster = Cluster::serving(1);
+            cluster.cut(&NODES, &[WITNESS, STANDBY]);
+            cluster.run_for(2000);
+            cluster.starve(NodeId(at as u64), wait);
+            cluster.run_for(500);
+            assert_eq!(cluster.serving_nodes(), NODES);
+            cluster.kill(dead);
+            cluster.run_for(4500);
+            let others = Vec::from_iter(NODES.into_iter().filter(|it| *it != dead));
+            assert_eq!(cluster.serving_nodes(), others, "{dead:?} had waited for {wait} ms");
+        }
+    }
+}
+
+/// Their patience may end at any moment of the wait, and every member that they miss is then overdue at once.
+#[test]
+fn members_that_were_starved_omit_a_dead_one_when_their_patience_ends() {
+    for delay in (5000..10_000).step_by(250) {
+        let mut cluster = Cluster::serving(1);
+        cluster.cut(&NODES, &[WITNESS, STANDBY]);
+        cluster.run_for(2000);
+        (1..4).for_each(|node| cluster.starve(NodeId(node), 500));
+        cluster.run_for(delay);
+        assert_eq!(cluster.serving_nodes(), NODES);
+        cluster.kill(A0);
+        cluster.run_for(4500);
+        assert_eq!(cluster.serving_nodes(), [A1, B0, B1], "a0 died after {delay} ms");
+    }
+}

@@ -133,7 +133,7 @@ impl Replica {
         if let Some(config) = cx.membership().filter(|_| may_omit).cloned()
             && config.has_two_a_site(cx.durable.placement.shard)
         {
-            match self.peers.suspects(cx, &config)[..] {
+            match self.peers.suspects_to_omit(cx, &config)[..] {
                 [] => {
                     member = self.most_suspected(cx, &config).filter(|node| *node != cx.shared.id)
                 }

@@ -34,6 +34,14 @@ impl Cluster {
         self.frozen = None;
     }
 
+    /// The node's process ends, and the other nodes are told at once that its connections have closed.
+    pub(crate) fn kill(&mut self, node: Peer) {
+        self.stop(node);
+        for other in self.running_nodes() {
+            self.hosts[index(other.peer())].node.handle(self.now, Event::Disconnected(node));
+        }
+    }
+
     pub(crate) fn all_nodes(&self) -> Vec<Peer> {
         self.hosts.iter().map(|it| Peer::Node(it.id)).collect()
     }
