@@ -13,5 +13,6 @@ The manager also withholds the group's layout from a node until that run has sai
 
 **Cost.** A node that has restarted gets its orders one report later. An encrypted group cannot be made plain again in place.
 
-**What remains.** A node that returns on a plain disk from before its group was encrypted is resynced in plain text, and the group's warnings name it. An independent review found that, and that withholding the layouts from such a copy made `volume create` fail. They are now withheld only from a node that has no copy, as `a_plain_copy_that_returns_to_an_encrypted_group_is_named_and_follows_its_layouts` shows.
+**What remains.** A node that returns on a plain disk from before its group was encrypted is resynced in plain text. An independent review found that, and that withholding the layouts from such a copy makes `volume create` fail while it is the survivor.
+`3aa850d5` withheld them only from a node that reports no copy, and was undone. In CI it let an emptied node be refilled in plain text, probably because the report of that node's last run still counted.
 The fact is in the catalog, and not in the nodes' layouts. If the catalog is lost with no backup, and a node also returns empty and without its key, that node is refilled.

@@ -26,13 +26,6 @@ pub(crate) fn is_required(state: &State, group: &Group) -> bool {
     group.is_encrypted || known().next().is_some() && known().all(|it| it)
 }
 
-/// Whether the group's layout would make `node` begin an encrypted copy. One that it has already, as on
-/// an old disk, may be the last, and must go on following the layouts.
-pub(crate) fn would_be_new_at(state: &State, group: &Group, node: NodeId) -> bool {
-    let has_copy = || state.reports.copies(group).any(|it| it.status.placement.node.disk() == node);
-    group.is_encrypted && group.is_placed_on(node) && !has_copy()
-}
-
 /// The group's next record, once all its copies are known to be encrypted.
 pub(super) fn follow(state: &State, group: &Group) -> Option<Group> {
     let is_due = !group.is_encrypted
@@ -91,11 +84,10 @@ pub(crate) fn warnings(state: &State, group: &Group) -> impl Iterator<Item = Str
             ))
         } else {
             (group.is_encrypted && encrypts(state, *id) == Some(false)).then(|| {
-                let what = match would_be_new_at(state, group, *id) {
-                    true => format!("so {name} gets no copy while it does not encrypt"),
-                    false => format!("but {name} has a copy in plain text"),
-                };
-                format!("it is encrypted, {what}; give that a master key and an empty folder")
+                format!(
+                    "it is encrypted, so {name} gets no copy while it does not encrypt; give that a \
+                     master key and an empty folder"
+                )
             })
         }
     })

@@ -165,10 +165,7 @@ impl Role for Nodes {
         let Some(feed) = state.orders.nodes.get(&id) else { return Default::default() };
         let places_encrypted = |(_, order): &(Lane, NodeOrder)| {
             let NodeOrder::Layout(layout) = order else { return false };
-            state
-                .wanted
-                .get(layout.group)
-                .is_some_and(|it| encryption::would_be_new_at(state, it, id))
+            state.wanted.get(layout.group).is_some_and(|it| it.is_encrypted && it.is_placed_on(id))
         };
         let mut orders = Vec::from_iter(feed.since(version).cloned());
         // An earlier run's word does not count, since the node may have started empty and without its key.

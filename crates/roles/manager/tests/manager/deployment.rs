@@ -48,8 +48,6 @@ pub(crate) struct Deployment {
     pub builds: HashMap<Peer, InForce>,
     /// The nodes that report a master key from their next start.
     pub encrypting: std::collections::BTreeSet<NodeId>,
-    /// The nodes that report a disk with no key. The others that do not encrypt report no disk.
-    pub plain: std::collections::BTreeSet<NodeId>,
     pub authority: Authority,
     world: Arc<Mutex<World>>,
     _folder: tempfile::TempDir,
@@ -106,7 +104,6 @@ impl Deployment {
             gateway: None,
             builds,
             encrypting: Default::default(),
-            plain: Default::default(),
             world: Arc::default(),
             _folder: folder,
         };
@@ -147,11 +144,10 @@ impl Deployment {
 
     pub(crate) fn start_node(&mut self, id: NodeId) {
         let (seen, told) = (self.world.clone(), self.world.clone());
-        let encrypts = self.encrypting.contains(&id);
-        let disk = (encrypts || self.plain.contains(&id)).then(|| sync::DiskUse {
+        let disk = self.encrypting.contains(&id).then(|| sync::DiskUse {
             capacity_bytes: 1 << 40,
             free_bytes: 1 << 40,
-            master_key: encrypts.then_some(1),
+            master_key: Some(1),
             ..Default::default()
         });
         let status = move || {

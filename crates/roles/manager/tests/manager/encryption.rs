@@ -84,20 +84,3 @@ fn a_lost_node_of_which_nothing_is_known_leaves_no_plain_copy_of_an_encrypted_gr
     let nodes = lab.client.nodes().unwrap().nodes.into_iter();
     assert_eq!(Vec::from_iter(nodes.filter(|it| it.copies > 0).map(|it| it.id)), [A0, B0]);
 }
-
-#[test]
-fn a_plain_copy_that_returns_to_an_encrypted_group_is_named_and_follows_its_layouts() {
-    let mut lab = Deployment::new(1);
-    [A0, B0].into_iter().for_each(|node| restart_encrypting(&mut lab, node));
-    lab.create_group("g", GroupOptions::default()).unwrap();
-    let backup = |lab: &Deployment| lab.client.back_up_catalog().unwrap();
-    eventually(true, || String::from_utf8(backup(&lab)).unwrap().contains("is_encrypted"));
-    lab.nodes.remove(&A0);
-    lab.encrypting.remove(&A0);
-    lab.plain.insert(A0);
-    lab.start_node(A0);
-    eventually(true, || {
-        lab.group().warnings.concat().contains("a-node-0 has a copy in plain text")
-    });
-    lab.create_volume("v", MIB).unwrap();
-}
