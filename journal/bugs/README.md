@@ -487,6 +487,7 @@ A letter and a number name a bug that a search found. The others were found whil
 - [T6](T6-next-group-takes-the-cap.md): Under a cap, the next group could overtake one that had a second to go.
 - [T7](T7-settle-fails-at-a-replaced-manager.md): `command settle` failed at a manager that had just been replaced.
 - [T8](T8-blocked-members-suspect-each-other.md): With no witness, three members that had waited long for a dead one never went on without it.
+- [T10](T10-a-denied-command-seems-unknown.md): A command that was denied could end as one whose outcome is unknown.
 - [a-new-node-keeps-a-cut-path](new-a-new-node-keeps-a-cut-path.md): A group was placed on a new node that a peer had ceased to reach.
 - [W4](W4-two-tests-that-failed-once.md): Two tests that had failed, with no cause on record.
 - [checker-believes-a-replaced-witness](new-checker-believes-a-replaced-witness.md): The simulator took a known wait for a new outage.

@@ -38,7 +38,15 @@ impl Client {
             let id = self.ticket(terms)?;
             let lapses =
                 Instant::now() + with_drift(Duration::from_secs(terms.valid_for_seconds.into()));
-            match self.exchange(method.clone(), &path, id.as_ref(), body.clone(), timeout) {
+            // A manager that refuses a ticket leaves its body unread, and may be closing that connection.
+            match self.exchange_on(
+                id.is_none(),
+                method.clone(),
+                &path,
+                id.as_ref(),
+                body.clone(),
+                timeout,
+            ) {
                 Err(Error::Refused { status, .. })
                     if status == StatusCode::GONE && tickets < TICKETS_MAX => {}
                 Err(error @ Error::OutcomeUnknown { id: Some(_), .. }) => {

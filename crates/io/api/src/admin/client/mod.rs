@@ -231,6 +231,18 @@ impl Client {
         body: impl ureq::AsSendBody + Send + 'static,
         timeout: Option<Duration>,
     ) -> Result<Vec<u8>, Error> {
+        self.exchange_on(false, method, path, id, body, timeout)
+    }
+
+    fn exchange_on(
+        &self,
+        new_connection: bool,
+        method: Method,
+        path: &str,
+        id: Option<&Name>,
+        body: impl ureq::AsSendBody + Send + 'static,
+        timeout: Option<Duration>,
+    ) -> Result<Vec<u8>, Error> {
         let leader = self.locate();
         let url = &self.urls[leader.1];
         let is_change = !method.is_safe();
@@ -252,7 +264,11 @@ impl Client {
             .header("date", httpdate::fmt_http_date(std::time::SystemTime::now()))
             .body(body)
             .map_err(|reason| unreachable(reason.into()))?;
-        let request = self.agent.configure_request(request).timeout_global(timeout).build();
+        let mut request = self.agent.configure_request(request).timeout_global(timeout);
+        if new_connection {
+            request = request.max_idle_age(Duration::ZERO);
+        }
+        let request = request.build();
         let agent = self.agent.clone();
         let call = move || {
             let mut response = agent.run(request)?;
